@@ -111,6 +111,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.MaxQuerySeries, "max-query-series", metrics.DefaultMaxSeries, "limit on the series of a metric query")
 	flags.Var((*urlListFlag)(&config.RuleDestinations.AlertmanagerURLs), "alertmanager-url", "base URLs of the Alertmanagers that get the tenants' alerts")
 	flags.Var((*urlListFlag)(&config.RuleDestinations.RemoteWriteURLs), "remote-write-url", "Prometheus remote-write endpoints that get the samples of recording rules")
+	flags.DurationVar(&config.Policy.PackAge, "pack-interval", 0, "experimental: time for which the smallest tenants share objects; 0 disables that")
+	flags.Lookup("pack-interval").Hidden = true
 	flags.DurationVar(&config.WallClockError, "wall-clock-error", 0, "error to add to the wall clock, for fault tests")
 	flags.Lookup("wall-clock-error").Hidden = true
 }

@@ -22,11 +22,11 @@ func (s *Store) RecordMissingLevel0(ctx context.Context, partition model.Partiti
 	})
 }
 
-// ReadMissingLevel0 returns what RecordMissingLevel0 has named for partition. An object may have been restored or published
-// since.
+// ReadMissingLevel0 returns what RecordMissingLevel0 has named for partition, and the packs that its ledger requires. Any of
+// them may be stored, or published since.
 func (s *Store) ReadMissingLevel0(ctx context.Context, partition model.PartitionID) (model.IDSet, error) {
 	marker, err := s.getLedgerDocument(partition).ReadMarker(ctx)
-	return marker.Value.Payload.Missing, err
+	return marker.Value.Payload.Missing.Union(model.ListRequiredPacks(marker.Value.Payload.Published)), err
 }
 
 // ListMissingLevel0 is ReadMissingLevel0 for every partition. With an error, it returns the results of the readable markers.

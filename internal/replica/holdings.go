@@ -165,6 +165,9 @@ func (r *Replica) addNotice(notice *Notice, now time.Time) {
 	r.countPlacement(notice.Placement, 1)
 	r.promoteNotice(&r.notices[len(r.notices)-1])
 	r.dropRecords(notice.Covers)
+	if notice.Object.ID.IsPack() {
+		r.extendPublishRequests(notice.Object.ID)
+	}
 }
 
 // dropPublished drops the records and notices that the saved state marks as published.

@@ -63,7 +63,12 @@ func (r *Replica) advancePublish(now time.Time) {
 		}
 		requested = requested.Union(publish.Requested)
 	}
-	if batch := r.selectPublishBatch(now, requested); batch != nil {
+	packs, mayPack := r.selectPackBatch(now, requested)
+	switch batch := append(packs, r.selectPublishBatch(now, requested)...); {
+	case len(batch) == 0:
+	case mayPack && r.canPack(now, batch, requested):
+		r.startPack(now, batch)
+	default:
 		r.startPublish(&r.publisher, now, batch)
 	}
 }
@@ -77,7 +82,7 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 	sectionCount, maxSectionCount := 0, cmp.Or(policy.PublishSections, math.MaxInt)
 	isDue := false
 	for _, notice := range r.notices {
-		if notice.Object.ID.IsLargeTenantObject() || r.state.isPublished(notice.Object.ID) || now.Before(notice.retryTime) {
+		if id := notice.Object.ID; id.IsLargeTenantObject() || id.IsPack() || r.state.isPublished(id) || now.Before(notice.retryTime) {
 			continue
 		}
 		batch = append(batch, notice.Notice)
@@ -99,16 +104,27 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 	return batch
 }
 
-func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {
+// ListNoticeObjects returns the object of each of notices.
+func ListNoticeObjects(notices []*Notice) []model.Level0Object {
+	objects := make([]model.Level0Object, len(notices))
+	for index, notice := range notices {
+		objects[index] = notice.Object
+	}
+	return objects
+}
+
+func (r *Replica) startPublishAttempt(publisher *job, now time.Time, batch []*Notice) *attempt {
 	var noticeIDs model.IDSet
-	objects := make([]model.Level0Object, len(batch))
-	for i, notice := range batch {
-		objects[i] = notice.Object
+	for _, notice := range batch {
 		noticeIDs.Add(notice.Object.ID)
 	}
-	started := publisher.start(noticeIDs, now.Add(publishTimeout))
 	r.isSummaryDue = true
-	r.environment.Publish(objects, func(err error) { r.finishPublish(publisher, started, batch, err) })
+	return publisher.start(noticeIDs, now.Add(publishTimeout))
+}
+
+func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {
+	started := r.startPublishAttempt(publisher, now, batch)
+	r.environment.Publish(ListNoticeObjects(batch), func(err error) { r.finishPublish(publisher, started, batch, err) })
 }
 
 // finishPublish drops the notices of the published objects of batch. The attempt counts as failed if there are none.

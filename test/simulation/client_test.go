@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
@@ -20,6 +21,8 @@ type client struct {
 	ringFollower
 	quorum    *quorum.Client
 	snapshots *snapshot.Reader
+	// listingDelays holds the pauses that follow the next listings.
+	listingDelays []time.Duration
 }
 
 func (w *world) newClient(index int) *client {
@@ -68,6 +71,10 @@ func (c *client) runQuery(tenant string, timeRange model.TimeRange) error {
 	tracker, err := c.snapshots.TrackSources(ctx, snapshot.Request{
 		Tenant: tenant, TimeRange: timeRange,
 		List: func(ctx context.Context) (quorum.Listing, error) {
+			if len(c.listingDelays) > 0 {
+				defer w.sleep(c.listingDelays[0])
+				c.listingDelays = c.listingDelays[1:]
+			}
 			return c.quorum.List(ctx, tenant, timeRange, math.MaxInt, nil)
 		},
 	})

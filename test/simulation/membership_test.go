@@ -263,6 +263,9 @@ func (t *term) startPublications() {
 
 func (t *term) runPublication(publication controller.Publication) error {
 	ctx := context.Background()
+	if t.world.policy.PackAge > 0 {
+		return t.recoverWithPacks(ctx, publication)
+	}
 	if publication.Partition == controller.AllPartitions {
 		return t.storage.PublishAll(ctx)
 	}

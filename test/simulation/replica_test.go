@@ -65,7 +65,7 @@ func (n *node) startReplica(members ring.Partition) {
 	notices := slices.DeleteFunc(slices.Clone(n.disk.notices), func(notice *replica.Notice) bool { return notice.Object.Partition != members.ID })
 	r.Replica = replica.New(replica.Config{
 		Rank: max(0, members.GetRank(n.member.ID)), Generation: n.member.Generation, CreationGenerations: members.Generations,
-		Writer: n.catalog.Environment().Incarnation, Disk: n.disk.identity.Proof, Policy: n.world.policy,
+		Writer: n.catalog.Environment().Incarnation, Disk: n.disk.identity.Proof, Policy: n.world.policy, Packer: r,
 		PreviousMarker: n.registration.PreviousStop.GetMarker(n.member, members),
 	}, r, n.disk.states[members.ID], notices)
 	var records []*replica.Record

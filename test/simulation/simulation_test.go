@@ -74,7 +74,12 @@ func (w *world) getFaultRates() []*float64 {
 
 // runSeed runs a random cluster under random faults, heals it, and checks that it recovers. Each of workloads starts further work,
 // and returns its check.
-func runSeed(seed uint64, workloads ...func(*faultInjector) (check func())) (w *world) {
+func runSeed(seed uint64, workloads ...func(*faultInjector) (check func())) *world {
+	return runConfiguredSeed(seed, func(*world) {}, workloads...)
+}
+
+// runConfiguredSeed is runSeed, and calls configure before the nodes start.
+func runConfiguredSeed(seed uint64, configure func(*world), workloads ...func(*faultInjector) (check func())) (w *world) {
 	w = newWorld(seed)
 	defer w.stopTasks()
 	defer func() {
@@ -86,6 +91,7 @@ func runSeed(seed uint64, workloads ...func(*faultInjector) (check func())) (w *
 	if !slices.Contains(regressionSeeds, seed) {
 		w.policy.OfferAge = time.Duration(seed%3) * 500 * time.Millisecond
 	}
+	configure(w)
 	w.startCluster(3 + w.random.IntN(4))
 	if w.violation != nil {
 		return w

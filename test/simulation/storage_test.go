@@ -80,7 +80,8 @@ func (n *node) newStorage() *compactor.Compactor {
 		Store: n.catalog.Store, NodeID: n.member.ID, IsOwner: func(string) bool { return true }, Logger: discardingLogger,
 		CompactionInterval: w.compactionInterval, DeletionDelay: w.deletionDelay, ReadConfirmedTime: n.clock.ConfirmTime,
 		Cluster: storageCluster{n}, Replicas: storageCluster{n}, RoundInterval: w.roundInterval, RoundPartBytes: w.roundPartBytes,
-		ReadRetention: func(_ context.Context, tenant string) (time.Duration, error) { return w.getRetention(tenant), nil },
+		PackedTenantBytes: packedTenantBytes,
+		ReadRetention:     func(_ context.Context, tenant string) (time.Duration, error) { return w.getRetention(tenant), nil },
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 
@@ -61,12 +62,20 @@ type Request struct {
 type Reader struct {
 	config Config
 	// ledgers holds the ledgers that were read after a level-0 object was found deleted.
-	ledgers *otter.Cache[model.PartitionID, model.IDSet]
+	ledgers         *otter.Cache[model.PartitionID, cachedLedger]
+	packLedgerCount atomic.Uint64
+}
+
+type cachedLedger struct {
+	published model.IDSet
+	// packLedgerCount is that of the Reader after the last change of published that left required packs. Only a listing that
+	// starts later is sure to have those, or to show that they are published.
+	packLedgerCount uint64
 }
 
 // NewReader returns a Reader. It starts no goroutine.
 func NewReader(config Config) *Reader {
-	return &Reader{config: config, ledgers: otter.Must(&otter.Options[model.PartitionID, model.IDSet]{
+	return &Reader{config: config, ledgers: otter.Must(&otter.Options[model.PartitionID, cachedLedger]{
 		MaximumSize: maxCachedLedgers, Executor: func(task func()) { task() },
 	})}
 }
@@ -78,8 +87,12 @@ func (r *Reader) readLedgers(ctx context.Context, used *Snapshot) error {
 		published, err := r.config.Catalog.ReadLedger(ctx, partitions[index])
 		if err == nil {
 			// The update is atomic, so that a concurrent query's older ledger cannot replace this one.
-			r.ledgers.Compute(partitions[index], func(known model.IDSet, _ bool) (model.IDSet, otter.ComputeOp) {
-				return known.Union(published), otter.WriteOp
+			r.ledgers.Compute(partitions[index], func(known cachedLedger, _ bool) (cachedLedger, otter.ComputeOp) {
+				if len(published.Subtract(known.published)) > 0 && len(model.ListRequiredPacks(published)) > 0 {
+					known.packLedgerCount = r.packLedgerCount.Add(1)
+				}
+				known.published = known.published.Union(published)
+				return known, otter.WriteOp
 			})
 		}
 		return err
@@ -88,6 +101,7 @@ func (r *Reader) readLedgers(ctx context.Context, used *Snapshot) error {
 
 // takeSnapshot lists the replicas first and the manifest second, which is the direction in which data moves.
 func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, error) {
+	packLedgerCount := r.packLedgerCount.Load()
 	listing, err := request.List(ctx)
 	if err != nil {
 		return nil, err
@@ -102,14 +116,19 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 
 	// A published level-0 object is replaced by a manifest that is read after its ledger, which a mark ensures (T3).
 	marks := catalog.Marks{}
+	mayLackPack := false
 	level0Objects := slices.DeleteFunc(listing.Objects, func(object quorum.ListedObject) bool {
-		published, _ := r.ledgers.GetIfPresent(object.Partition)
-		if !published.Contains(object.ID) {
+		ledger, _ := r.ledgers.GetIfPresent(object.Partition)
+		if !ledger.published.Contains(object.ID) {
 			return false
 		}
-		marks[fmt.Sprintf("ledger/%d", object.Partition)] = uint64(published.Len())
+		marks[fmt.Sprintf("ledger/%d", object.Partition)] = uint64(ledger.published.Len())
+		mayLackPack = mayLackPack || ledger.packLedgerCount > packLedgerCount
 		return true
 	})
+	if mayLackPack {
+		return r.takeSnapshot(ctx, request)
+	}
 	var manifest *catalog.Manifest
 	if len(marks) > 0 || request.TimeRange.Min <= listing.PublishedThrough {
 		maps.Copy(marks, listing.Marks)

@@ -66,12 +66,12 @@ type Config struct {
 	IsOwner func(job string) bool
 	// CompactionInterval is the unit of all maintenance timers. It and DeletionDelay take their defaults if they are 0.
 	CompactionInterval, DeletionDelay time.Duration
-	// PublishInterval is the age at which replicas publish a level-0 object. Adoption waits for at least twice as long.
-	PublishInterval time.Duration
+	// PublishInterval and PackInterval are the ages at which replicas publish a flush and a pack. Adoption waits at least twice as long.
+	PublishInterval, PackInterval time.Duration
 	// RoundInterval is the time between a large tenant's rounds. The default is 10 s, or a shorter PublishInterval.
 	RoundInterval time.Duration
-	// RoundPartBytes, if not 0, replaces that of merge.Budget.
-	RoundPartBytes int64
+	// RoundPartBytes and PackedTenantBytes, if not 0, replace those of merge.Budget.
+	RoundPartBytes, PackedTenantBytes int64
 	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a part of a
 	// round, or a level-0 object of large tenants. It must not retain data.
 	CacheObject func(key string, data []byte)
@@ -118,6 +118,7 @@ func New(config Config) *Compactor {
 		budget: merge.NewBudget(memoryBytes), metrics: newMetrics(config.Registerer),
 	}
 	c.budget.RoundPartBytes = cmp.Or(config.RoundPartBytes, c.budget.RoundPartBytes)
+	c.budget.PackedTenantBytes = cmp.Or(config.PackedTenantBytes, c.budget.PackedTenantBytes)
 	c.tenantIndex.lock = c.environment.NewSemaphore(1)
 	c.collector = garbage.NewCollector(c.store, int(memoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
 	c.merger = merge.New(merge.Config{

@@ -78,6 +78,8 @@ type Budget struct {
 	JoinBytes int64
 	// SliceBytes bounds the input of a routine publication's merge.
 	SliceBytes int64
+	// PackBytes bounds a pack. A tenant with PackedTenantBytes of lines in one packing is committed instead.
+	PackBytes, PackedTenantBytes int64
 	// FlushBatchRecords is the number of records that a flush decodes at once.
 	FlushBatchRecords int
 	// A merge is divided into parts of at least this many input bytes.
@@ -105,6 +107,8 @@ func NewBudget(totalBytes int64) *Budget {
 		DenseBlockBytes:   1 << (bits.Len64(uint64(mergeBytes/mergeBytesPerBlockByte)|1) - 1),
 		JoinBytes:         min(mergeBytes/2, 2*maxObjectBytes),
 		SliceBytes:        maxSliceBytes,
+		PackBytes:         min(mergeBytes/packMemoryDivisor, 2*maxObjectBytes),
+		PackedTenantBytes: 2 << 20,
 		FlushBatchRecords: int(totalBytes / 16 / InputOverheadBytes),
 
 		ForcedPartBytes:     maxObjectBytes,

@@ -42,6 +42,8 @@ type Config struct {
 	Membership   Membership
 	// CheckNodeFault returns the node's local fault other than one of Disk, such as a wrong clock. It is optional.
 	CheckNodeFault func() error
+	// PackStorage is required by Policy.PackAge.
+	PackStorage PackStorage
 	// IsBusy is as in replica.Config.
 	IsBusy func() bool
 

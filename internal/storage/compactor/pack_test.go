@@ -1,0 +1,109 @@
+package compactor
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+)
+
+// packObjects runs a whole packing.
+func (f *fixture) packObjects(c *Compactor, objects []model.Level0Object, isLeaving map[string]bool) []model.Level0Object {
+	f.t.Helper()
+	f.sequence++
+	request := replica.PackRequest{IDs: model.NewPackBlock(f.writer, f.sequence), IsLeaving: isLeaving}
+	for _, object := range objects {
+		request.Notices = append(request.Notices, &replica.Notice{Object: object})
+	}
+	packs, err := c.Pack(f.t.Context(), request)
+	requireNoError(f.t, err)
+	requireNoError(f.t, c.ReleasePacked(f.t.Context(), request, len(packs)))
+	return packs
+}
+
+func TestPackingCommitsOnlyLargerAndLeavingTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newCompactorWithConfig(Config{PackedTenantBytes: 16 << 10})
+		c.budget.GroupBytes, c.budget.PackBytes = 8<<10, 16<<10
+		objects := append(f.flushTenants(3, 30), f.flushRecords(1, f.newRecord(push{"larger", 1, 80, time.Minute})))
+		packs := f.packObjects(c, f.packObjects(c, objects, nil), map[string]bool{"tenant-7": true})
+		tenants, err := c.store.ListTenants(t.Context())
+		if expected := []string{"larger", "tenant-7"}; err != nil || !slices.Equal(tenants, expected) || len(packs) < 2 {
+			t.Fatalf("committed %v and wrote %d packs, with the error %v; expected %v and several packs", tenants, len(packs), err, expected)
+		}
+		requireNoError(t, c.CompactAll(t.Context(), 0))
+		f.requireFinalForm()
+	})
+}
+
+func TestMissingPackIsNamedWithoutAReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		key := catalog.Level0Key(1, f.packObjects(f.flusher, f.flushTenants(2, 3), nil)[0].ID)
+		if report := f.verifyBucket(); report.ProblemCount != 0 || report.DistinctEntries != 2*3*6 {
+			t.Fatalf("report is %+v, expected 36 entries and no problem", report)
+		}
+		requireNoError(t, f.bucket.Delete(t.Context(), key))
+		requireErrorNaming(t, f.flusher.RecoverPartition(t.Context(), 1, nil), key)
+		requireErrorNaming(t, f.flusher.PublishFlushed(t.Context(), nil), key)
+		if report := f.verifyBucket(); report.ProblemCount != 1 {
+			t.Errorf("report is %+v, expected the missing pack", report)
+		}
+	})
+}
+
+var estimatesRequests = flag.Bool("estimate-requests", false, "run TestEstimateRequestsOfSmallTenants")
+
+// It runs every hundredth tenant of the workload small for three virtual days, and scales the requests of the last one.
+func TestEstimateRequestsOfSmallTenants(t *testing.T) {
+	if !*estimatesRequests {
+		t.Skip("this measurement needs -estimate-requests")
+	}
+	for _, packAge := range []time.Duration{0, 12 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) { estimateRequests(newFixture(t), packAge) })
+	}
+}
+
+func estimateRequests(f *fixture, packAge time.Duration) {
+	// An entry of 250 bytes stands for a push of 30 lines of 365 bytes.
+	const tenantCount, sampleStep, pushesPerSecond, entryBytes, pushBytes = 30_000, 100, 1000, 250, 30 * 365
+	const interval, day = 30 * time.Minute, 24 * time.Hour
+	ctx := f.t.Context()
+	f.retention = day
+	c := f.newCompactorWithConfig(Config{Store: catalog.NewStore(catalog.Config{Bucket: f.bucket}), PackInterval: packAge})
+	c.budget.ObjectBytes, c.budget.PackedTenantBytes = (32<<20)*entryBytes/pushBytes, c.budget.PackedTenantBytes*entryBytes/pushBytes
+	var packs []model.Level0Object
+	var counter *requestCounter
+	for age := interval; age <= 3*day; age += interval {
+		time.Sleep(interval)
+		var records []record
+		for rank := sampleStep / 2; rank < tenantCount; rank += sampleStep {
+			pushCount := pushesPerSecond * interval.Seconds() / math.Log(tenantCount) / float64(rank)
+			records = append(records, f.newRecord(push{fmt.Sprint("tenant-", rank), 1, int(pushCount), interval}))
+		}
+		if flushed := []model.Level0Object{f.flushRecords(1, records...)}; packAge == 0 {
+			requireNoError(f.t, c.Publish(ctx, flushed))
+		} else if packs = append(packs, f.packObjects(c, flushed, nil)...); (age+packAge/4)%packAge == 0 {
+			requireNoError(f.t, c.Publish(ctx, packs))
+			packs = nil
+		}
+		requireNoError(f.t, c.Maintain(ctx))
+		requireNoError(f.t, c.DeleteDueObjects(ctx))
+		if age == 2*day {
+			counter = f.countRequests(0)
+		}
+	}
+	putCount := counter.counts[bucket.OperationPut] + counter.counts[bucket.OperationPutIf]
+	f.t.Logf("pack age %s: %d PUTs an hour; the sample sent %v in a day", packAge, putCount*sampleStep/24, counter.counts)
+	requireNoError(f.t, c.CompactAll(ctx, 0))
+	f.requireEntries(1)
+}

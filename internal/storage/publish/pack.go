@@ -1,0 +1,159 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/storage/merge"
+)
+
+// This file does the bucket's part of a packing. replica/pack.go describes the protocol.
+
+var errPublishedDuringPacking = errors.New("another node has published an input of the packing")
+
+// Pack commits the larger tenants of the objects of request, and uploads the others as packs. It releases nothing. After an error
+// the caller uses Publish, which isolates damaged sections.
+func (p *Publisher) Pack(ctx context.Context, request replica.PackRequest) ([]model.Level0Object, error) {
+	pass := publication{Publisher: p, failed: catalog.Level0Set{}}
+	objects, _, err := pass.divideByLedgers(ctx, replica.ListNoticeObjects(request.Notices))
+	if err != nil || len(objects) == 0 {
+		return nil, err
+	}
+	committed, packed, err := pass.divideGroups(ctx, groupTenants(objects, p.budget.GroupBytes), request.IsLeaving)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(pass.publishGroups(ctx, committed), pass.failures.Err()); err != nil {
+		return nil, err
+	}
+	plans := planPacks(packed, p.budget.PackBytes)
+	if len(plans) >= model.PackBlockSize {
+		return nil, fmt.Errorf("a packing needs %d packs, and the limit is %d", len(plans), model.PackBlockSize-1)
+	}
+	packs, source := make([]model.Level0Object, len(plans)), catalog.Source{Partition: objects[0].Partition}
+	for index, groups := range plans {
+		id := model.ID{Writer: request.IDs.Writer, Sequence: request.IDs.From + uint64(index)}
+		sections, err := pass.uploadPack(ctx, catalog.Level0Key(source.Partition, id), groups)
+		if err != nil {
+			return nil, err
+		}
+		packs[index] = model.Level0Object{Partition: source.Partition, ID: id, Sections: sections}
+		source.IDs.Add(id)
+	}
+	// After a pause, the packs may have entries that were published, and have since expired or been erased.
+	if _, published, err := pass.divideByLedgers(ctx, objects); err != nil {
+		return nil, err
+	} else if len(published) > 0 {
+		return nil, errors.Join(errPublishedDuringPacking, pass.finishSource(ctx, source))
+	}
+	return packs, nil
+}
+
+// ReleasePacked records the objects of request as published. Every replica must have the notices of the packCount results of Pack.
+func (p *Publisher) ReleasePacked(ctx context.Context, request replica.PackRequest, packCount int) error {
+	partition, unusedIDs := request.Notices[0].Object.Partition, request.IDs
+	unusedIDs.From += uint64(packCount)
+	ledgerIDs := model.IDSet{unusedIDs}
+	var keys []string
+	for _, notice := range request.Notices {
+		ledgerIDs.Add(notice.Object.ID)
+		keys = append(keys, catalog.Level0Key(partition, notice.Object.ID))
+	}
+	if err := p.store.MarkPublished(ctx, partition, ledgerIDs); err != nil {
+		return err
+	}
+	return p.config.Collector.DeleteAfter(ctx, keys, p.config.DeletionDelay)
+}
+
+func newInputs(sections []*level0Section) (inputs []merge.Input) {
+	for _, source := range sections {
+		inputs = append(inputs, merge.Input{source.Section})
+	}
+	return inputs
+}
+
+// divideGroups keeps the size of each group in both of its parts, because a prefetch also reads what lies between its sections.
+func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, isLeaving map[string]bool,
+) (committed, packed []tenantGroup, _ error) {
+	for _, group := range groups {
+		isPacked := make([]bool, len(group.tenants))
+		if err := p.environment.RunUntilError(ctx, len(isPacked), maxParallelTenants, func(ctx context.Context, index int) error {
+			sections := group.tenants[index]
+			tenant, partition := sections[0].Summary.Tenant, sections[0].partition
+			if isLeaving[tenant] || group.size > p.budget.GroupBytes || !p.budget.FitsInPack(newInputs(sections)) {
+				return nil
+			}
+			// A failed publication may have committed some sections, and only a commit skips those.
+			committedIDs, err := p.store.SelectCommittedRecords(ctx, tenant, partition, collectSources(sections)[partition])
+			isPacked[index] = err == nil && len(committedIDs) == 0
+			return ctx.Err()
+		}); err != nil {
+			return nil, nil, err
+		}
+		parts := map[bool][][]*level0Section{}
+		for index, sections := range group.tenants {
+			parts[isPacked[index]] = append(parts[isPacked[index]], sections)
+		}
+		if len(parts[false]) > 0 {
+			committed = append(committed, tenantGroup{parts[false], group.size})
+		}
+		if len(parts[true]) > 0 {
+			packed = append(packed, tenantGroup{parts[true], group.size})
+		}
+	}
+	return committed, packed, nil
+}
+
+func sumSectionBytes(groups ...tenantGroup) (size int64) {
+	for _, group := range groups {
+		for _, source := range slices.Concat(group.tenants...) {
+			size += source.Summary.Length
+		}
+	}
+	return size
+}
+
+// planPacks returns the consecutive groups of each pack. Only a single group exceeds maxBytes.
+func planPacks(groups []tenantGroup, maxBytes int64) (plans [][]tenantGroup) {
+	var packBytes int64
+	for _, group := range groups {
+		size := sumSectionBytes(group)
+		if packBytes += size; len(plans) == 0 || packBytes > maxBytes {
+			plans, packBytes = append(plans, nil), size
+		}
+		plans[len(plans)-1] = append(plans[len(plans)-1], group)
+	}
+	return plans
+}
+
+func (p *publication) uploadPack(ctx context.Context, key string, groups []tenantGroup) ([]model.Section, error) {
+	prefetchBytes := slices.MaxFunc(groups, func(a, b tenantGroup) int { return cmp.Compare(a.size, b.size) }).size
+	reservation, err := p.config.Memory.Reserve(ctx, memory.Request{Class: memory.Prefetch, Bytes: prefetchBytes})
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Release()
+	sections, err := p.config.Merger.UploadPack(ctx, key, sumSectionBytes(groups...), func(appendTenant func([]merge.Input) error) error {
+		for _, group := range groups {
+			p.prefetchGroup(ctx, group)
+			for _, sections := range group.tenants {
+				if err := appendTenant(newInputs(sections)); err != nil {
+					return err
+				}
+			}
+			group.dropData()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("write pack %s: %w", key, err)
+	}
+	return sections, nil
+}
