@@ -182,37 +182,28 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	}()
 	var refs []block.Ref
 	var starts []position
-	isExcluded := s.task.NewBlockExcluder(options.LineFilter)
 	visit := func(rows *block.Rows) error { return s.visitRows(ctx, rows) }
 	for _, unit := range units {
 		if !s.collector.admits(unit.start) {
 			break
 		}
-		if unit.ref.Info == nil {
-			if _, err := s.task.ScanRecord(ctx, scanner, unit.recordIndex, visit); err != nil {
-				return err
-			}
-		} else if !isExcluded(unit.ref) {
+		if unit.ref.Info != nil {
 			refs = append(refs, unit.ref)
 			starts = append(starts, unit.start)
+		} else if _, err := s.task.ScanRecord(ctx, scanner, unit.recordIndex, visit); err != nil {
+			return err
 		}
 	}
-	// misses holds those of the first scannedCount blocks in which the scanner found no row.
-	var misses []block.Ref
-	scannedCount := 0
 	err := scanner.ScanBlocks(refs, s.task.NewFetchFunc(ctx), func(rows *block.Rows) error {
-		misses, scannedCount = append(misses, refs[scannedCount:rows.Block]...), rows.Block+1
 		if err := s.visitRows(ctx, rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
 			return err
 		}
 		return errPastCutoff
 	})
-	if err == nil {
-		misses = append(misses, refs[scannedCount:]...)
-	} else if !errors.Is(err, errPastCutoff) {
-		return err
+	if errors.Is(err, errPastCutoff) {
+		return nil
 	}
-	return s.task.RecordMisses(ctx, options.LineFilter, misses)
+	return err
 }
 
 func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {

@@ -157,11 +157,7 @@ func (s *scanTask) selectBlocks(ctx context.Context, options block.ScanOptions) 
 	if err != nil || len(sections) == 0 {
 		return nil, err
 	}
-	isExcluded := s.task.NewBlockExcluder(options.LineFilter)
 	for index, refs := range sections {
-		if s.parameters.IsBase {
-			refs = slices.DeleteFunc(refs, isExcluded)
-		}
 		sections[index] = slices.DeleteFunc(refs, func(ref block.Ref) bool {
 			return s.isOutsideShard(ref) || s.readsOnlyCandidates() && len(probe.SelectTimeRange(s.candidates, ref.Info.TimeRange)) == 0
 		})

@@ -50,8 +50,6 @@ type Task struct {
 	missingRecords                 []int
 	// recentRecordBytes is the uncompressed size of the records that end at or after minRecentTimestamp.
 	recentRecordBytes, minRecentTimestamp int64
-	// gramBuildBytes is the size of the blocks for which the task has built filters.
-	gramBuildBytes int64
 	// unreadableRecord is the first error of a record that this replica holds.
 	unreadableRecord error
 	// cachedObjects holds the keys of the objects that the task may have read from, or added to, the disk cache.

@@ -54,7 +54,6 @@ type Worker struct {
 	indexes *memory.Cache[indexKey, *block.Index]
 	lines   *memory.Cache[lineKey, []byte]
 	records *memory.Cache[recordKey, *block.SharedRecord]
-	grams   *memory.Cache[lineKey, *gramEntry]
 	// oversizePermit is described in oversized_result.go.
 	oversizePermit *fairqueue.Semaphore
 
@@ -70,7 +69,6 @@ func New(config Config) *Worker {
 		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          memory.NewCache[lineKey, []byte](config.Memory),
 		records:        memory.NewCache[recordKey, *block.SharedRecord](config.Memory),
-		grams:          memory.NewCache[lineKey, *gramEntry](config.Memory),
 		oversizePermit: fairqueue.New(fairqueue.Config{Capacity: 1}),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
