@@ -14,6 +14,7 @@ import (
 // resends arrive.
 func TestCachedAggregatesMatchReference(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

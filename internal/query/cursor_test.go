@@ -104,6 +104,7 @@ func TestPushesBetweenPagesShiftNoPage(t *testing.T) {
 // TestCursorReportsEachMoveOfAnEntry lets failed attempts, which precede their retries, enter and leave the answers at random.
 func TestCursorReportsEachMoveOfAnEntry(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const pushCount = 40
 	c, random := newSmallCluster(t), rand.New(rand.NewPCG(1, 2))
 	keys := []model.StreamKey{newKey("app", "web"), newKey("app", "web", "long", strings.Repeat("x", 300))}

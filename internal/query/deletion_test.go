@@ -53,6 +53,7 @@ var deletionPhases = []*model.Deletions{&testDeletions, nil, &testDeletions}
 // a summary, a roll-up or a cache answers without asking HasDeletions.
 func TestResultsOmitDeletedEntries(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("logs and labels, seed ", seed), func(t *testing.T) {
 			t.Parallel()

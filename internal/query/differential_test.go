@@ -215,6 +215,7 @@ func (w *randomWorld) checkStreamQueries(t *testing.T) {
 // TestResultsMatchReference checks that no result depends on block size, task size, the layout of the sources, their
 // duplicates, or data that moves while the query runs.
 func TestResultsMatchReference(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

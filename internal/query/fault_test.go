@@ -34,6 +34,7 @@ func runAllKinds(ctx context.Context, q *testNode) []error {
 
 func TestSourceDisappearsAfterListing(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	publishAll := func(c *testCluster) {
 		c.flushAll(300)
 		for partition := range partitionCount {

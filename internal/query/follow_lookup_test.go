@@ -14,6 +14,7 @@ import (
 
 func TestFollowerRecognizesAPushThatExceedsTheLimitOfAQuery(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const halfCount = logs.MaxLimit/2 + 100
 	f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, GetPageBytes: func() int64 { return 2 << 20 }})
 	numbers := make([]int64, 2*halfCount)

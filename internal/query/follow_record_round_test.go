@@ -83,6 +83,7 @@ func TestFollowerModelWithRoundsOfRecords(t *testing.T) {
 	t.Parallel()
 	for seed := range *followSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			m := newFollowModel(t, seed, seed%4 < 2)
 			m.hasRounds = true
 			m.makeTenantLarge()

@@ -74,6 +74,7 @@ func (c *testCluster) checkLineNumbers(state string, request logs.Request, first
 
 func TestLargeResultWithOneTimestampIsReturnedInEachState(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const lineCount, limit, skip = 2000, 1500, 100
 	c := newSmallCluster(t)
 	c.pushPaddedLines(0, lineCount, 2800, getEqualOffset)
@@ -96,6 +97,7 @@ func TestLargeResultWithOneTimestampIsReturnedInEachState(t *testing.T) {
 
 func TestOmittedEntriesDoNotCountAsResult(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const lineCount = 400
 	c := newSmallCluster(t)
 	c.pushPaddedLines(0, lineCount, 30_000, getTenthSecondOffset)
@@ -114,6 +116,7 @@ func TestOmittedEntriesDoNotCountAsResult(t *testing.T) {
 // TestPagedSearchesKeepTheOrderOfEarliestCopies has few timestamps, and lines of which tasks and pages hold few.
 func TestPagedSearchesKeepTheOrderOfEarliestCopies(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for seed := range uint64(4) {
 		c, random := newSmallCluster(t), rand.New(rand.NewPCG(seed, 0))
 		c.setPhaseDivisor(choose(random, 1, 1e5))
@@ -190,6 +193,7 @@ func (c *testCluster) checkInstantValue(state, text string, expected float64) {
 	}
 }
 
+// TestCountOfManyResentEntriesWithOneTimestamp is not parallel: with -race, one query can take a quarter of its timeout.
 func TestCountOfManyResentEntriesWithOneTimestamp(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const lineCount = 12_000
@@ -206,6 +210,7 @@ func TestCountOfManyResentEntriesWithOneTimestamp(t *testing.T) {
 
 func TestMetricQueryHasTheWholeResultLimitInEachState(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	// Each series takes about 1.3 KB.
 	const fittingCount, excessiveCount = 3300, 4200
 	c := newSmallCluster(t)
@@ -219,6 +224,12 @@ func TestMetricQueryHasTheWholeResultLimitInEachState(t *testing.T) {
 		if err != nil || len(result.Series) != fittingCount {
 			t.Errorf("%s: expected %d series, actual %d and error %v", state, fittingCount, len(result.Series), err)
 		}
+		for _, series := range result.Series {
+			if value := series.Points[0].Value; value != 1 {
+				t.Fatalf("%s: expected the count 1 for line %s, actual %v", state, series.Labels.Get("number"), value)
+			}
+		}
+		c.checkInstantValue(state, "count("+newText(fittingCount)+")", fittingCount)
 		if _, err := c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(newText(excessiveCount))); status.GetCode(err) != status.InvalidArgument {
 			t.Errorf("%s: expected status 400 for a result over the limit, actual %v", state, err)
 		}
@@ -229,6 +240,7 @@ func TestMetricQueryHasTheWholeResultLimitInEachState(t *testing.T) {
 
 func TestSmallResultIsReturnedAfterAResendOfLargeTies(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const tieCount, timestampCount = 1000, 3
 	c := newSmallCluster(t)
 	getOffset := func(number int) time.Duration { return time.Duration(number/tieCount) * time.Second }

@@ -44,6 +44,7 @@ func (w *metricWorld) sendAttempt(push model.Run, recordLength int) {
 
 func TestMetricsCountEachTieOfDividedAndPartialAttemptsOnce(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

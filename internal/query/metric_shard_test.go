@@ -51,6 +51,7 @@ func TestCountOfResentPushesWithOneTimestampScansEachLineFewTimes(t *testing.T) 
 
 func TestCountProbesManyBlocksWithLongKeys(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const dayCount = 300
 	c := newSmallCluster(t)
 	sendPush := func() {

@@ -48,6 +48,7 @@ func (w *metricWorld) chooseMove(checkedPercent int) func() {
 
 func TestMetricsCountEachEntryOnce(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	checkRandomWorlds(t, 32, (*metricWorld).checkRandomQuery)
 }
 

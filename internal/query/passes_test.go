@@ -71,6 +71,7 @@ func (c *testCluster) checkUserQuery(t testing.TB, tested userQuery) {
 
 func TestAggregationOfMoreSeriesThanFitInMemoryIsExact(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const userCount = 125_000
 	c := newTestCluster(t, 3, func(config *query.Config) { config.Memory = memorytest.NewManager(t, 256<<20) })
 	c.publishUsers(userCount)
@@ -85,6 +86,7 @@ func TestAggregationOfMoreSeriesThanFitInMemoryIsExact(t *testing.T) {
 
 func TestAggregationInPassesCountsEachEntryOnce(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	formats := []string{
 		`max(count_over_time(%s[7s]))`, `count(count by (pod, detected_level) (rate(%s[1m])))`, `avg(sum by (pod, trace) (count_over_time(%s[9s])))`,
 		`min(bytes_over_time(%s[5s]))`, `max(last_over_time(%s | logfmt | unwrap n [3s]) by (pod, word))`,

@@ -32,6 +32,7 @@ func (c *testCluster) rewriteObjects(job merge.Job, selectObjects func(*catalog.
 
 func TestRoundsAndJoinsChangeNoResult(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

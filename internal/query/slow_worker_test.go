@@ -9,9 +9,9 @@ import (
 	"ringlog/internal/slowtest"
 )
 
+// TestSearchesAvoidAStalledWorker measures elapsed time, so it does not share the CPUs with the parallel tests.
 func TestSearchesAvoidAStalledWorker(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	t.Parallel()
 	const objectCount, searchCount, maxDelayedCount = 30, 20, 5
 	c := newTestCluster(t, 3)
 	for index := range int64(objectCount) {

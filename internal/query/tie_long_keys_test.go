@@ -66,6 +66,7 @@ func TestTiesOfManyStreamsWithLongKeysAreMerged(t *testing.T) {
 
 func TestTiesWithLongKeysKeepTheirOrderAcrossPages(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	const streamCount, lineCount, pageLength = 120, 2 * 120, 23
 	c, random := newSmallCluster(t), rand.New(rand.NewPCG(1, 2))
 	pushLine := func(number int) {

@@ -144,6 +144,7 @@ func (w *metricWorld) checkSums(t *testing.T, move func()) {
 
 func TestStatisticsAndVolumesCountEachEntryOnce(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	t.Parallel()
 	checkRandomWorlds(t, 12, func(w *metricWorld, t *testing.T, move func()) {
 		// Each check runs two queries over all entries, so only a sample is checked.
 		if w.random.IntN(2) == 0 {

@@ -197,3 +197,18 @@ func TestSearchForAParsedIDFindsStoredLabels(t *testing.T) {
 		}
 	}
 }
+
+// TestCaseInsensitiveFiltersFoldBeyondASCII covers the rows that the scan's search, which folds only ASCII, cannot decide.
+func TestCaseInsensitiveFiltersFoldBeyondASCII(t *testing.T) {
+	words := []string{"disk", "DISK", "dis\u212a", "di\u017fk", "desk", "5\u212a", "\u017f"}
+	var lines []string
+	for index := range 100 * len(words) {
+		lines = append(lines, fmt.Sprintf("number=%d word=%s", index, words[index%len(words)]))
+	}
+	stored := storeInEachForm(t, lines)
+	for stages, expected := range map[string]int{"|~ `(?i)disk`": 400, "!~ `(?i)disk`": 300, "|~ `(?i)disk|desk` | logfmt | number < 7": 5} {
+		if kept := stored.sampleLines(t, stages, Sampling{}); len(kept) != expected {
+			t.Errorf("%s keeps %d lines; expected %d", stages, len(kept), expected)
+		}
+	}
+}
