@@ -21,7 +21,7 @@ parsing of directories. A hot line meets about 450 full searches in its 15 minut
 | A filter of words for each block | Not built: a substring may begin or end inside a word |
 | A filter of all grams at every fourth byte | Not built: random IDs would need over 45 bytes a line, and by calculation a 14-byte order ID would pass a quarter of the blocks |
 | A stored filter | Not built: every tenant would pay its CPU time and a tenth more storage, searched or not |
-| A filter of grams that are aligned to runs of letters and digits, built in memory after repeated misses | Chosen |
+| A filter of grams that are aligned to runs of letters and digits, built in memory after repeated misses | Built in 025acae, and [removed](#why-the-gram-filters-were-removed) |
 | A filter of services in each record's header | Not ported: it changes the append and list messages. With cached records, a quiet service's search decodes only heads |
 | Decompressed records in the cache for 15 s | Chosen |
 | The aggregate of each object in the cache | Chosen, for dashboards. The incident mix has summaries and lists of matches already |
@@ -69,10 +69,28 @@ rate and their gain the range, so by extrapolation they save about 15 s for thos
 In the preloaded run, the block scans of counts took 1.3 s instead of 0.7. The cause is not known: chance in the draw of texts, or filters
 and records that evict lists of matches.
 
+## Why the gram filters were removed
+
+They were then measured alone: one commit with and without them, alternately on three new seeds, with the mix twice a second. Three nodes
+shared four CPUs with other work at a lower priority. CPU time is that of all servers during the load, and every answer was right.
+
+| Load | | With filters | Without |
+| --- | --- | --- | --- |
+| The first 55 s of a burst, 12,000 lines/s in total | CPU time | 54.1, 55.6, 55.8 s | 53.2, 52.2, 52.8 s |
+| | p50 of absent, trace and rare | 14–19 ms | 15–19 ms |
+| | Their p99 | 121–207 ms | 38–57 ms |
+| 15 minutes preloaded (0.9 million lines), then 30 s | CPU time | 27.6, 28.1, 30.0 s | 24.4, 26.4, 26.3 s |
+| | p50 | 11–32 ms | 11–32 ms |
+| | p90 | 88–148 ms | 37–62 ms |
+| | The slowest of 60 | 158–385 ms | 200–505 ms |
+
+The last row favors the filters, but so did the slowest histograms, which use none. The filters cost CPU time in all six pairs, and did not
+change the median. They may repay their build with more data and over many minutes of searches, which these runs do not show. A new attempt
+should build them where a round has the lines already, so that no search waits.
+
 ## Not done
 
 - The common text rebuilds about 1,000 lines from many blocks, and each block decodes whole list columns for a few rows. That is now the largest item.
-- A filter is built in the task of a search. Building it in the background, or where a round has the lines already, would remove that delay.
 - The overlay of a count is still listed and probed by each query.
 - The quotas for a result in the newest sources were ported with the earlier measurement, on 30 nodes: a second phase in 4% of the hot
   common texts instead of 70%. Three nodes cannot show that gain.
