@@ -34,7 +34,8 @@ The third row, and that run, had an earlier margin of 0.2.
 
 After large tenants began to skip level 0, with a load average of about 50, the runs with 10% (38,000 lines/s), a pause (38,000) and a kill (48,000)
 met the targets. The run with 55% did not. Its searches took 1.6 s at a load average of 46 to 76, and 20 s, with 6,700 refused pushes, at 69 to 111.
-Whether the other processes or the change caused that is not known.
+The other processes probably caused that. In two alternating runs each, on six nodes of half a core at 17,000 lines/s and a load average of 60 to 95, the slowest
+incident search took 5.5 and 0.9 s at ac5f71b, 0.8 and 2.5 s at e4d2722, and 1.0 and 1.1 s with large tenants skipping level 0. No push was refused.
 
 ## What failed
 
@@ -50,6 +51,7 @@ An independent test found these, and each now has a test.
 - **Own work counted as stolen time.** In three of five runs on equal, saturated nodes, one was unready for 12 to 14 s. With half of a core, the spin of 8 ms
   outlasts the runtime's time slice, and then waits for the node's other goroutines: five of ten measurements were 3 to 7%. The CPU time of the process now
   counts too, which gave 44 to 67%. Four spins of 2 ms gave 86 to 100%, and were dropped. A kernel that books stolen time to its processes now hides it.
+  A node with 10% was unready after 4, 4 and 9 s before the fix, and after 3, 4, 6 and 9 s with it, mostly for its round trips.
 - **An unready peer counted among the two that must remain**, so a restart beside a slow node left one of three ready. Such a peer now sends no report.
 - **The warm-up began with the process**, so a long catch-up used it up. It now begins with readiness.
 - **An idle WAL has no sync time**, and the lower median of two peers is the minimum, so equally slow disks were outliers. I/O delays now use the upper median.
