@@ -38,10 +38,18 @@ func TestLinesThatHadExpiredAtACompactionNeverReturn(t *testing.T) {
 	requireEqual(t, []string{"kept"}, otherClient.queryLines(`{app="a"}`))
 }
 
-// The test stands for a paused writer: it stores the expired objects again, and a rebuild lists them.
 func TestLateCopyOfExpiredLinesStaysHiddenBesideTheirImport(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	checkLateCopyIsHidden(t, startCluster(t, localcluster.Config{NodeCount: 3}))
+}
+
+func TestLateCopyOfExpiredLinesStaysHiddenIfTheBucketClockIsBehind(t *testing.T) {
+	t.Parallel()
+	checkLateCopyIsHidden(t, startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--wall-clock-error=1h"}}))
+}
+
+// checkLateCopyIsHidden simulates a paused writer: it stores the expired objects again, and a rebuild lists them.
+func checkLateCopyIsHidden(t *testing.T, cluster testCluster) {
 	store := cluster.openBucket(t)
 	for tenant, setting := range map[string][2]string{"whole": {"retention", "2d"}, "stream": {"retention_stream", `[{selector: '{app="a"}', period: 2d}]`}} {
 		client, oldTime := cluster.getClient(t, 0, tenant), baseTime.Add(-10*24*time.Hour)

@@ -16,20 +16,21 @@ import (
 // tenant/expired.go has the protocol.
 
 const (
-	// expiryArrivalMargin covers the lag of a confirmed time, which has whole seconds, behind the clocks that assign arrivals.
+	// expiryArrivalMargin covers the lag of this node's corrected clock behind those that assign arrivals.
 	expiryArrivalMargin = 5 * time.Second
 	// maxParallelExpiryReads bounds the manifests that ReadExpiries works on at once.
 	maxParallelExpiryReads = 64
 )
 
 // addExpiries replaces r.Expiries, which it does not modify. No cutoff passes the newest timestamp of a removed object.
-func (r *root) addExpiries(change Change, settingsVersion uint64) {
+// now is the corrected time, like the arrivals. The confirmed time lags it by as much as the bucket's clock does.
+func (r *root) addExpiries(change Change, settingsVersion uint64, now time.Time) {
 	lastRemoved := int64(math.MinInt64)
 	for index := range change.Remove {
 		lastRemoved = max(lastRemoved, change.Remove[index].Section.TimeRange.Max)
 	}
 	for _, expired := range change.Expired {
-		expired.IsRetention, expired.ArrivalEnd = false, change.ExpiryTime.Add(expiryArrivalMargin).UnixMicro()
+		expired.IsRetention, expired.ArrivalEnd = false, now.Add(expiryArrivalMargin).UnixMicro()
 		lastTimestamp := lastRemoved
 		r.Expiries = slices.Clone(r.Expiries)
 		if index := slices.IndexFunc(r.Expiries, func(other model.Expiry) bool { return other.Deletion.HasSameSelectors(expired) }); index >= 0 {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
@@ -122,9 +121,8 @@ type Change struct {
 	Remove []Object
 	// DuplicateCount is the number of entries of Remove that Add omits because another copy remains.
 	DuplicateCount int64
-	// Expired selects what had passed its retention at the confirmed ExpiryTime, if the change removes such entries.
-	Expired    model.Deletions
-	ExpiryTime time.Time
+	// Expired selects what had passed its retention at a confirmed time, if the change removes such entries.
+	Expired model.Deletions
 	// Sources names the records and the level-0 objects whose entries Add covers, with one element for each partition.
 	Sources []Source
 	// HasOnlyNewSources refuses the change if the root lists any of Sources, and not only if it lists all.
@@ -240,7 +238,7 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 		next.RemovalCount++
 	}
 	if len(change.Expired) > 0 {
-		next.addExpiries(change, m.store.getSettingsVersion())
+		next.addExpiries(change, m.store.getSettingsVersion(), m.store.environment.Now())
 	}
 	editor := treeEditor{base: m, isContended: change.isContended}
 	var err error

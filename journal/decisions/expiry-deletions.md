@@ -20,7 +20,8 @@ entry are again selected or spared together, as counts assume. That is why the c
 origin beyond it would repeat the resends of visible lines.
 
 **Clocks.** The distributor raises the entry's resend delay, not its arrival, so the order of ties and the checks of timestamps stay as they were.
-The bound is the confirmed time of the expiry plus 5 s. A bound that is too low only permits the old bug. One that is too high gives imports a last
+The bound is the corrected time of the expiry's commit plus 5 s. A bound that is too low only permits the old bug, as the confirmed time did
+when the bucket's clock was a minute behind. One that is too high gives imports a last
 arrival in the future, which only a live tail reads.
 
 **Each record is used once.** A second lengthening must not apply the first one's cutoff to the imports between them. Nor may it apply a cutoff that the

@@ -91,10 +91,9 @@ type tenantCompaction struct {
 	*Compactor
 	tenant    string
 	startTime time.Time
-	// retained holds the timestamps that retention kept at confirmedTime, the start of the pass.
-	retained      model.TimeRange
-	confirmedTime time.Time
-	retention     time.Duration
+	// retained holds the timestamps that retention kept at the start of the pass.
+	retained  model.TimeRange
+	retention time.Duration
 	// requestTime, unless it is zero, is a time as of which the pass must apply the retention, or else fail.
 	requestTime   time.Time
 	deletionDelay time.Duration

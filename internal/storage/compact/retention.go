@@ -38,7 +38,6 @@ func (p *tenantCompaction) setRetention(ctx context.Context, retention time.Dura
 		if err != nil {
 			return fmt.Errorf("confirm the time: %w", err)
 		}
-		p.confirmedTime = now
 		p.retained.Min = now.UnixNano() - int64(retention)
 		if !now.Before(p.requestTime) {
 			return nil
@@ -82,7 +81,7 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 	expiredEntryCount := sumEntryCounts(removed) - sumEntryCounts(output.Objects) - output.DuplicateCount
 	change := catalog.Change{Add: output.Objects, Remove: removed, DuplicateCount: output.DuplicateCount}
 	if expiredEntryCount > 0 {
-		change.Expired, change.ExpiryTime = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: p.getExpiredRange()}}, p.confirmedTime
+		change.Expired = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: p.getExpiredRange()}}
 		change.CheckPrecondition = func(ctx context.Context) error { return p.confirmRetention(ctx, expiredEntryCount) }
 	}
 	return p.config.Collector.CommitChange(ctx, transaction, change, p.deletionDelay, func() {

@@ -86,7 +86,7 @@ func (s *Service) sweepTenant(ctx context.Context, task tenantTask) (removedCoun
 	if err != nil {
 		return 0, err
 	}
-	job := purge.Job{Tenant: task.Tenant, IsForced: task.IsForced, DeletionDelay: task.DeletionDelay, ExpiryTime: now}
+	job := purge.Job{Tenant: task.Tenant, IsForced: task.IsForced, DeletionDelay: task.DeletionDelay}
 	if job.Deletions, job.CheckPrecondition, err = s.config.Settings.ReadRemovableDeletions(ctx, task.Tenant, now); err != nil {
 		return 0, err
 	}

@@ -42,8 +42,6 @@ type Job struct {
 	Deletions model.Deletions
 	// CheckPrecondition is that of each catalog.Change that removes entries. It may be nil only if Deletions is irrevocable.
 	CheckPrecondition func(context.Context) error
-	// ExpiryTime is the confirmed time of the retentions among Deletions.
-	ExpiryTime time.Time
 	// IsForced also selects the objects of whose time range a retention covers only a part. Each pass would rewrite those.
 	IsForced      bool
 	DeletionDelay time.Duration
@@ -136,7 +134,6 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 	}
 	change := catalog.Change{CheckPrecondition: p.CheckPrecondition}
 	change.Expired = slices.DeleteFunc(slices.Clone(p.Deletions), func(deletion model.Deletion) bool { return !deletion.IsRetention })
-	change.ExpiryTime = p.ExpiryTime
 	var unchanged []catalog.Object
 	var excludedCount int64
 	var conflict error
