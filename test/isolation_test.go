@@ -58,6 +58,7 @@ var isolationCases = map[string]isolationCase{
 	"/_bulk":                           emptyDocumentCase,
 	"/{index}/_bulk":                   emptyDocumentCase,
 	"/{index}/_doc":                    emptyDocumentCase,
+	"/{index}/_doc/{$}":                emptyDocumentCase,
 	"/system/events":                   emptyDocumentCase,
 	"/_cluster/health":                 clusterInfoCase,
 	"/_template/{name}":                clusterInfoCase,

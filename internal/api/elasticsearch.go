@@ -20,7 +20,7 @@ func (s *server) registerElasticsearchRoutes() {
 	for _, pattern := range []string{"POST /_bulk", "PUT /_bulk", "POST /{index}/_bulk", "PUT /{index}/_bulk"} {
 		s.handlePush(pattern, push.ElasticsearchBulk.ParseHeaders, s.serveBulk)
 	}
-	for _, pattern := range []string{"POST /{index}/_doc", "POST " + rsyslogPath} {
+	for _, pattern := range []string{"POST /{index}/_doc", "POST /{index}/_doc/{$}", "POST " + rsyslogPath} {
 		s.handlePush(pattern, push.ElasticsearchDocument.ParseHeaders, s.serveDocument)
 	}
 	// Agents exit at their start unless these succeed. Only Telegraf installs a template that exists, which has no effect.
@@ -39,8 +39,8 @@ func newFixedHandler(body string) tenantHandler {
 }
 
 func isElasticsearchPath(path string) bool {
-	return strings.HasPrefix(path, "/_") || path == rsyslogPath ||
-		strings.Count(path, "/") == 2 && (strings.HasSuffix(path, "/_bulk") || strings.HasSuffix(path, "/_doc"))
+	_, endpoint, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return strings.HasPrefix(path, "/_") || path == rsyslogPath || endpoint == "_bulk" || endpoint == "_doc" || endpoint == "_doc/"
 }
 
 const elasticsearchInfo = `{"cluster_name":"ringlog","status":"green","version":{"number":"8.0.0","build_flavor":"default"}}`

@@ -32,6 +32,8 @@ func TestEventInputResponses(t *testing.T) {
 		{"POST /_bulk", bulkItem, []string{tenantHeader, "limited"}, 429, "es_rejected_execution_exception", 0},
 		{"POST /_bulk", bulkItem, []string{tenantHeader, "suspended"}, 403, "security_exception", 0},
 		{"POST /logs/_doc", "{\n}", nil, 201, `"created"`, 1},
+		{"POST /logs/_doc/", "{}", nil, 201, `"created"`, 1},
+		{"POST /logs/_doc/", "text", nil, 400, "illegal_argument_exception", 0},
 		{"POST /system/events", `{"@timestamp":1}`, nil, 400, `in stream {index=\"system\"`, 0},
 		{"GET /", "", []string{"Accept", "application/json"}, 200, `"number":"8.0.0"`, 0},
 		{"GET /", "", []string{"Accept", "text/html,application/json"}, 200, "<html", 0},

@@ -72,8 +72,7 @@ func (s *server) serveGRPCPush(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	response := encodeExportResponse(rejection)
-	writer.Header().Set("Content-Type", grpcContentType)
-	writer.Header().Set(grpcStatusTrailer, "0")
+	setGRPCStatus(writer.Header(), 0)
 	// An error means that the client is gone.
 	_, _ = writer.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(response))), response...))
 	return nil
@@ -127,6 +126,14 @@ func (r *grpcMessageReader) checkEnd() error {
 	}
 }
 
+// setGRPCStatus sets the headers of a gRPC response, and code as its trailer.
+func setGRPCStatus(header http.Header, code int) {
+	header.Set("Content-Type", grpcContentType)
+	// nil keeps net/http from adding the length, after which some clients read no trailers.
+	header["Content-Length"] = nil
+	header.Set(grpcStatusTrailer, strconv.Itoa(code))
+}
+
 // writeGRPCError writes err as trailers. A status in the headers is valid only if they end the stream, which a flush prevents.
 func writeGRPCError(writer http.ResponseWriter, request *http.Request, err error) {
 	if !strings.HasPrefix(request.Header.Get("Content-Type"), grpcContentType) {
@@ -143,8 +150,7 @@ func writeGRPCError(writer http.ResponseWriter, request *http.Request, err error
 	}
 	message := err.Error()
 	message = strings.ToValidUTF8(message[:min(len(message), maxGRPCMessageBytes)], "?")
-	header.Set("Content-Type", grpcContentType)
-	header.Set(grpcStatusTrailer, strconv.Itoa(code))
+	setGRPCStatus(header, code)
 	header.Set(http.TrailerPrefix+"Grpc-Message", url.PathEscape(message))
 	// Exporters discard a batch after RESOURCE_EXHAUSTED, unless the status has a RetryInfo.
 	if seconds, err := strconv.Atoi(header.Get("Retry-After")); err == nil {

@@ -107,3 +107,22 @@ func TestGRPCErrorOfAStartingNodeHasTrailers(t *testing.T) {
 		t.Errorf("expected 200 with the trailer UNAVAILABLE, actual %d with %v and error %v", response.StatusCode, response.Trailer, err)
 	}
 }
+
+// A client such as curl stops reading after Content-Length bytes, and so misses the status in the trailers.
+func TestGRPCResponseHasNoContentLength(t *testing.T) {
+	server := httptest.NewUnstartedServer(newInputFixture(t).handler)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	for body, expectedCode := range map[string]int{formatGRPCFrame(0, nil): 0, "\x00": grpcInvalidArgument} {
+		response, err := server.Client().Post(server.URL+grpcExportPath, grpcContentType, strings.NewReader(body))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = io.ReadAll(response.Body)
+		response.Body.Close()
+		if err != nil || response.Header.Get("Content-Length") != "" || response.Trailer.Get("Grpc-Status") != strconv.Itoa(expectedCode) {
+			t.Errorf("expected code %d and no Content-Length, actual %v, %v and error %v", expectedCode, response.Trailer, response.Header, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package push
 
 import (
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -42,7 +43,7 @@ func (e *eventDecoder) requireEventTime(fieldName string, text []byte) int64 {
 // parseEventTime returns the Unix nanoseconds of a Unix time or an ISO 8601 time, which is in UTC if it has no zone. Its results
 // are part of the identity of stored entries (I1).
 func parseEventTime(text string) (timestamp int64, isValid bool) {
-	const maxTimeBytes = 64
+	const maxTimeBytes = 80
 	if len(text) > maxTimeBytes {
 		return 0, false
 	}
@@ -60,15 +61,21 @@ func parseEventTime(text string) (timestamp int64, isValid bool) {
 	return int64(parsed.Sub(time.Unix(0, 0))), true
 }
 
+// namedZonePattern matches an offset with a redundant suffix, as from Java's ZonedDateTime and Go's Time.String.
+var namedZonePattern = regexp.MustCompile(`^(Z|[+-]\d\d:?\d\d)(?:\[[\w/+:-]+\]| (?:[A-Za-z]{3,5}|[+-]\d+)(?: m=[+-][\d.]+)?)$`)
+
 // completeISO8601 adds to text, which starts with a date, the parts that RFC 3339 requires.
 func completeISO8601(text string) string {
 	const midnight, clockOffset = "T00:00:00", len(time.DateOnly)
-	clock, zone := text[clockOffset:], "Z"
+	clock, zone := strings.TrimSuffix(strings.TrimSuffix(text[clockOffset:], " UTC"), " GMT"), "Z"
 	if index := strings.IndexAny(clock, "+-Zz"); index >= 0 {
 		clock, zone = strings.TrimSuffix(clock[:index], " "), clock[index:]
 	}
 	if len(clock) == 0 || len(clock) == len("T15") || len(clock) == len("T15:04") {
 		clock += midnight[len(clock):]
+	}
+	if match := namedZonePattern.FindStringSubmatch(zone); match != nil {
+		zone = match[1]
 	}
 	switch len(zone) {
 	case len("+07"):

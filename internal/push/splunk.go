@@ -69,13 +69,24 @@ func getSplunkItem(isAccepted bool, rejectionCode byte) byte {
 	return ItemRejected | rejectionCode
 }
 
+// decodeSplunkFields makes a label of service.name, or else of service_name, and metadata of the other fields.
 func (e *eventDecoder) decodeSplunkFields() {
+	label := &e.eventLabels[serviceNameIndex]
+	var fallbackValue []byte
 	for name := range e.json.readMembers() {
-		if value := e.json.readText(); string(name) == "service.name" || string(name) == "service_name" {
-			e.eventLabels[serviceNameIndex].value = value
-		} else {
+		switch value := e.json.readText(); string(name) {
+		case "service.name":
+			label.value = value
+		case label.name:
+			fallbackValue = value
+		default:
 			e.addMetadata(name, value, rankRecord)
 		}
+	}
+	if len(label.value) == 0 {
+		label.value = fallbackValue
+	} else if len(fallbackValue) > 0 && !bytes.Equal(label.value, fallbackValue) {
+		e.addMetadata(viewBytes(label.name), fallbackValue, rankRecord)
 	}
 }
 

@@ -35,6 +35,20 @@ func TestSplunkEvents(t *testing.T) {
 	}
 }
 
+func TestSplunkEventKeepsBothServiceNames(t *testing.T) {
+	for fields, expectedMetadata := range map[string]pairs{
+		`"service.name":"a","service_name":"b"`: {"key": "1", "service_name": "b"},
+		`"service_name":"b","service.name":"a"`: {"key": "1", "service_name": "b"},
+		`"service.name":"a","service_name":"a"`: {"key": "1"},
+		`"service.name":"a","service_name":""`:  {"key": "1"},
+		`"service_name":"a","service.name":""`:  {"key": "1"},
+	} {
+		request := newEventRequest(t, SplunkEvents, "", `{"event":"text","fields":{"key":1,`+fields+`}}`)
+		checkEqual(t, []outputEntry{{Labels: `{service_name="a"}`, Timestamp: testTime, Line: "text", Metadata: expectedMetadata}},
+			mustDecode(t, request), ignoreDerivedFields)
+	}
+}
+
 func TestSplunkRawLines(t *testing.T) {
 	const labels = `{host="h", service_name="web"}`
 	checkEqual(t, []outputEntry{{Labels: labels, Timestamp: testTime, Line: " a {"}, {Labels: labels, Timestamp: testTime, Line: "b"}},
