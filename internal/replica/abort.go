@@ -35,10 +35,19 @@ func (r *Replica) restoreAborts(droppedIDs model.IDSet) {
 	}
 }
 
-// dropAborted drops the damaged records ids, which the peers have aborted.
+// dropAborted drops the damaged records ids, which the peers have aborted. They stay in the WAL until State.Damaged is saved
+// without them, because restoreDamage would make placeholders of them.
 func (r *Replica) dropAborted(ids model.IDSet) {
 	r.droppedIDs = r.droppedIDs.Union(ids)
-	r.dropRecords(ids)
+	r.unlistRecords(ids, func(record *Record) { r.unreleasedRecords = append(r.unreleasedRecords, record) })
+}
+
+// releaseAborted releases the first recordCount of unreleasedRecords.
+func (r *Replica) releaseAborted(recordCount int) {
+	for _, record := range r.unreleasedRecords[:recordCount] {
+		r.environment.ReleaseRecord(record)
+	}
+	r.unreleasedRecords = slices.Delete(r.unreleasedRecords, 0, recordCount)
 }
 
 // forgetObsoleteAborts follows each change of State.Seen, so that both are saved together.

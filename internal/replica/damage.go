@@ -23,9 +23,11 @@ import (
 // damageCheck paces the reads of the damaged records.
 type damageCheck struct {
 	// droppedIDs holds the aborted records that this incarnation has dropped, although it may have voted for them.
-	droppedIDs       model.IDSet
-	isCheckingDamage bool
-	damageCheckTime  time.Time
+	droppedIDs model.IDSet
+	// unreleasedRecords holds the dropped records that the saved state may still list, oldest first.
+	unreleasedRecords []*Record
+	isCheckingDamage  bool
+	damageCheckTime   time.Time
 }
 
 // IsPlaceholder reports whether the replica has never stored the record's payload. Location is then zero.

@@ -109,7 +109,10 @@ func (r *Replica) addRecord(record *Record) {
 }
 
 // dropRecords releases those of the records ids that the replica holds, intact or damaged.
-func (r *Replica) dropRecords(ids model.IDSet) {
+func (r *Replica) dropRecords(ids model.IDSet) { r.unlistRecords(ids, r.environment.ReleaseRecord) }
+
+// unlistRecords removes the records ids from the holdings, and passes those that are in the WAL to release.
+func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 	ids = r.recordIDs.Union(r.damagedIDs).Intersect(ids)
 	dropped := map[*Record]bool{}
 	tenantCounts := map[string]int{}
@@ -125,7 +128,7 @@ func (r *Replica) dropRecords(ids model.IDSet) {
 		}
 		r.countPlacement(record.countedPlacement, -1)
 		if !record.isPlaceholder {
-			r.environment.ReleaseRecord(record)
+			release(record)
 		}
 	}
 	r.isStateDirty = r.isStateDirty || len(r.damagedIDs.Intersect(ids)) > 0

@@ -162,7 +162,7 @@ func (r *Replica) isRetired() bool { return r.fence == math.MaxUint64 }
 
 // IsDrained reports whether the replica is retired, holds nothing and has no I/O in progress.
 func (r *Replica) IsDrained() bool {
-	return r.isRetired() && len(r.placementCounts) == 0 && !r.isSavingState
+	return r.isRetired() && len(r.placementCounts) == 0 && !r.isSavingState && len(r.unreleasedRecords) == 0
 }
 
 // Tick advances time. position is the current position of the node's WAL.

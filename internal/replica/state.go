@@ -99,6 +99,7 @@ func (r *Replica) saveState(now time.Time) {
 	}
 	r.state.Damaged, r.state.PeerPositions, r.stateSaveTime = r.listDamagedHeaders(), positions, now
 	state := r.state
+	droppedCount := len(r.unreleasedRecords)
 	r.isStateDirty, r.isSavingState = false, true
 	r.environment.SaveState(state, func(err error) {
 		r.isSavingState = false
@@ -109,6 +110,7 @@ func (r *Replica) saveState(now time.Time) {
 		}
 		r.savedState, r.isSummaryDue = state, true
 		r.dropPublished()
+		r.releaseAborted(droppedCount)
 		r.advance()
 	})
 }

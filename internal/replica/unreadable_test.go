@@ -211,3 +211,27 @@ func TestAbortOutlastsTheDiskOfAPeer(t *testing.T) {
 		})
 	}
 }
+
+// A saved state that lists a released record would turn it into a placeholder, which a peer with an empty disk would copy.
+func TestRestartBeforeADropIsSavedCreatesNoPlaceholder(t *testing.T) {
+	p := newTestPartition(t)
+	holder := p.nodes[0]
+	id := p.appendRecord(0).ID
+	holder.failReads(id, errInjected)
+	p.runFor(TickInterval)
+	holder.failsStateWrites = true
+	p.runFor(2 * repairTime)
+	requireEqualSlices(t, "the damaged records in memory and in the saved state", []int{holder.damagedIDs.Len(), len(holder.disk.state.Damaged)}, 0, 1)
+
+	holder.failsStateWrites = false
+	clear(holder.disk.readErrors)
+	holder.restart(true)
+	p.nodes[1].restart(false)
+	p.runFor(2 * repairTime)
+	for rank, node := range p.nodes {
+		p.requireReady(rank, true)
+		if count := node.GetStatus().DamagedCount; count > 0 || p.isLossReported {
+			t.Errorf("rank %d has %d damaged records and isLossReported is %t, expected 0 and false", rank, count, p.isLossReported)
+		}
+	}
+}

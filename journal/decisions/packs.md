@@ -51,8 +51,7 @@ On three real nodes, with 2,000 tenants, 20 ms of bucket latency, data in memory
 
 800 seeds of the simulation, with 7,000 packings, found no violation. Only 33 of those packed a pack again. One real run with a killed node had no wrong answer in 3,585.
 
-One of 120 later seeds fails, and is open: `go test ./test/simulation -run FaultsWithPacks -first-seed 6013 -seeds 1`. A replica drops a damaged record
-and restarts. `restoreDamage` then makes a placeholder of it, which lasts until an operator abandons it. That happens 5 s before the partition's first pack, so packs seem not to be the cause.
+One of 120 later seeds, 6013, found [a bug that does not depend on packs](../bugs/replication/release-before-saved-state.md).
 
 **A wrong guess** was that a join costs PUTs because tenants leave their partitions. A seventh node caused 2,160 PUTs without packs and 2,162 with them,
 for 3,000 tenants. In both runs they published the flushes of one partition, which the join had presumably replaced.
