@@ -7,6 +7,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 
 - [Two limits of admission](decisions/admission-limits.md)
 - [Admission and overload](decisions/admission.md)
+- [Inputs at the agents' defaults](decisions/agent-inputs.md)
 - [A backup has an inventory](decisions/backup-with-an-inventory.md)
 - [The workload generator and the history checker](decisions/benchmark-checker.md)
 - [Which codec compresses records and objects](decisions/block-codecs.md)
@@ -20,13 +21,18 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Which clock a node believes](decisions/corrected-clock.md)
 - [Templates read no clock](decisions/deterministic-templates.md)
 - [Dividing the compaction of one tenant](decisions/divided-compaction.md)
+- [Erasure](decisions/erasure.md)
+- [The cost of evaluating a query on columns](decisions/evaluator-speed.md)
 - [Exact counts without a merge](decisions/exact-counts.md)
 - [A longer retention deletes the obsolete objects](decisions/expired-lines-stay-expired.md)
+- [A longer retention stores a deletion for each expiry](decisions/expiry-deletions.md)
 - [Memory on extreme data](decisions/extreme-data-memory.md)
 - [One flow control for pushes](decisions/flow-control.md)
 - [Hot-stream spreading and forwarding](decisions/hot-stream-spreading.md)
+- [One replica that is in sync stands for its partition](decisions/in-sync-replicas.md)
 - [Incident searches on a saturated shard](decisions/incident-search.md)
 - [Volumes and cardinalities](decisions/index-endpoints.md)
+- [Roll-ups of label names and services](decisions/label-rollups.md)
 - [Level detection reads the whole record, and identity does not follow it](decisions/level-detection.md)
 - [The level histogram during a burst](decisions/level-histogram.md)
 - [A level-0 object stores its footer twice](decisions/level0-footer-copy.md)
@@ -37,6 +43,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Evaluating LogQL](decisions/logql-evaluation.md)
 - [One service over 30 days](decisions/long-range-search.md)
 - [Manifests, commits and garbage collection](decisions/manifests.md)
+- [Aggregations over millions of series](decisions/millions-of-series.md)
 - [Missing or old objects of the ring](decisions/missing-ring-objects.md)
 - [A count of deferrals could not tell a published section from a lost one](decisions/named-deferred-sections.md)
 - [Node identity, local faults and readiness](decisions/node-identity-and-local-faults.md)
@@ -45,10 +52,16 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Reaching the object store, and simulating it](decisions/object-store-access.md)
 - [A node with a one-way block was never replaced](decisions/one-way-blocks.md)
 - [Long outages, full disks and ring changes, with real processes](decisions/outages-and-ring-changes.md)
+- [Overload by one tenant's burst](decisions/overload-by-a-burst.md)
+- [Small tenants share packs](decisions/packs.md)
 - [A paging cursor in place of an offset](decisions/paging-cursor.md)
+- [Quick refusals and partial answers](decisions/partial-answers.md)
 - [The fence of a longer retention was lost in a crash, and blocked other changes](decisions/pending-fence.md)
+- [Placement by load](decisions/placement-by-load.md)
+- [The bucket lists the published records](decisions/published-records.md)
 - [Batching small pushes](decisions/push-batching.md)
 - [Push decoding](decisions/push-decoding.md)
+- [The costs of a push outside batching](decisions/push-fixed-costs.md)
 - [In a large cluster, excess searches timed out instead of getting 429](decisions/query-admission.md)
 - [Query planning](decisions/query-planning.md)
 - [Query scheduling](decisions/query-scheduling.md)
@@ -56,12 +69,17 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Replica protocol: where it departs from the first design](decisions/replica-protocol.md)
 - [Ring controller](decisions/ring-controller.md)
 - [The ring had no evidence outside its own prefix](decisions/ring-version-marker.md)
+- [Rolling upgrades by one cluster version](decisions/rolling-upgrades.md)
+- [Rounds read records from the replicas](decisions/rounds-of-records.md)
 - [Publishing large tenants in rounds](decisions/rounds.md)
 - [Identity of RPC peers](decisions/rpc-identity.md)
+- [The ruler](decisions/ruler.md)
 - [One restart loop for tasks that outgrow their memory](decisions/run-with-restart.md)
+- [Patterns from a sample](decisions/sampled-patterns.md)
 - [One scheduler and one memory manager](decisions/scheduler-and-memory.md)
 - [Running a search where the bytes are](decisions/search-at-the-bytes.md)
 - [Settings changes by quorum](decisions/settings-by-quorum.md)
+- [Work that searches share](decisions/shared-search-work.md)
 - [What the simulation found](decisions/simulation.md)
 - [Searching split blocks without decoding them](decisions/split-search.md)
 - [Stopping a node whose disk will not return](decisions/stop-markers.md)
@@ -74,6 +92,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An unsupported version is not corruption](decisions/unsupported-versions.md)
 - [Upgrade fixtures keep their pushes, and digests pin released files](decisions/upgrade-fixtures.md)
 - [CRC-32C for uploads](decisions/upload-checksum.md)
+- [Usage for billing](decisions/usage.md)
 - [A read describes one response, not the stored object](decisions/verified-reads.md)
 - [One versioned document](decisions/versioned-document.md)
 - [Web page](decisions/web-page.md)
@@ -87,6 +106,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [What the correctness fixes cost](measurements/cost-of-the-correctness-fixes.md)
 - [Fault runs on real machines](measurements/fault-runs.md)
 - [Fuzzing the parsers](measurements/fuzzing.md)
+- [Ingestion after rounds of records and batching](measurements/ingestion-after-rounds-of-records.md)
 - [The main job with node keys, the settings quorum and block version 3](measurements/main-job-after-the-cursors.md)
 - [Performance on regular lines](measurements/performance-on-regular-lines.md)
 - [Independent promise check](measurements/promise-check.md)
@@ -116,6 +136,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A flipped bit in the settings deleted lines](bugs/access/settings-without-checksums.md)
 - [The limits of a tenant named null were ignored](bugs/access/tenant-named-null-ignored.md)
 - [Revived tokens, ignored parameters and the operator token file](bugs/access/tokens-after-a-repair.md)
+- [A request searched for a quorum behind a slow replica](bugs/access/vote-search-behind-a-slow-replica.md)
 
 ## bugs/backup
 
@@ -203,6 +224,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A client that closed its sending side got 499](bugs/ingestion/half-closed-client-got-499.md)
 - [HTTP/2 pushes lost their connections to the budget for request heads](bugs/ingestion/http2-bodies-counted-as-heads.md)
 - [A stalled HTTP/2 reader was never disconnected](bugs/ingestion/http2-reader-was-never-disconnected.md)
+- [Ordinary variants of the agent inputs](bugs/ingestion/input-variants.md)
 - [Two tenants' large pushes closed the push window](bugs/ingestion/large-pushes-closed-the-window.md)
 - [Some error lines got another `detected_level`](bugs/ingestion/level-of-gelf-and-nested-fields.md)
 - [An OTLP resource with many attributes lost its stream labels](bugs/ingestion/otlp-labels-after-many-attributes.md)
@@ -300,6 +322,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 
 ## bugs/replication
 
+- [An aborted record was acknowledged with one copy](bugs/replication/abort-lost-with-a-disk.md)
 - [A change of the settings skipped a node that had just restarted](bugs/replication/announcement-skips-restarted-node.md)
 - [A blocked log prevented the exit](bugs/replication/blocked-log-prevented-the-exit.md)
 - [A canceled start of an absent survivor kept a lost partition in the ring](bugs/replication/canceled-start-kept-a-lost-partition.md)
@@ -315,6 +338,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Free space was 256 times too high on some file systems](bugs/replication/free-space-unit.md)
 - [One node's full disk stopped publishing and `remove-node`](bugs/replication/full-disk-blocked-publishing.md)
 - [Healthy nodes reported a one-way block when most of a large ring was absent](bugs/replication/healthy-nodes-reported-a-one-way-block.md)
+- [Three faults that an independent test of in-sync replicas found](bugs/replication/in-sync-replica-review.md)
 - [An inbound block of the controller's zone left its other nodes ready](bugs/replication/inbound-block-of-the-controllers-zone.md)
 - [A kill during the start made a node distrust its intact disk](bugs/replication/kill-during-start-discarded-disk-proof.md)
 - [A kill during a start could leave the position file empty](bugs/replication/kill-emptied-the-position-file.md)
@@ -333,6 +357,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A rebuilt ring answered without the lines of absent nodes](bugs/replication/recovery-omitted-absent-nodes.md)
 - [One tenant's refused records fragmented the ID sets](bugs/replication/refused-records-fragmented-id-sets.md)
 - [A restored registration gave two processes one generation](bugs/replication/registration-rollback-repeated-a-generation.md)
+- [An aborted record was released before the state was saved](bugs/replication/release-before-saved-state.md)
 - [`remove-node` counted a dead node among the three that remain](bugs/replication/removal-counted-a-dead-node.md)
 - [`remove-node` hid the node for which a recovery waited](bugs/replication/removal-hid-an-awaited-node.md)
 - [`remove-node A B` left A leaving when B was refused](bugs/replication/remove-node-applied-partly.md)
@@ -365,6 +390,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Requests went to another Amazon host than the configured one](bugs/storage/amazon-endpoint-was-replaced.md)
 - [`apply-retention` applied the previous file](bugs/storage/apply-retention-used-the-previous-file.md)
 - [`admin compact` never returned while a level-0 object was missing](bugs/storage/compact-hung-on-a-missing-object.md)
+- [Concurrent erasures exhaust the conflict retries](bugs/storage/concurrent-erasures.md)
 - [A corrupt identity was not reported as damage](bugs/storage/corrupt-identity-was-not-named.md)
 - [One corrupt section gave every tenant 503 after a scale-down](bugs/storage/corrupt-section-stopped-a-scale-down.md)
 - [A node with credentials from a pipe waited forever](bugs/storage/credentials-from-a-pipe.md)
@@ -394,6 +420,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A rebuild returns expired lines (open)](bugs/storage/rebuild-returned-expired-lines.md)
 - [A rebuild never committed while its tenant kept publishing](bugs/storage/rebuild-starves-beside-writers.md)
 - [A manifest that was restored beside a commit lost lines](bugs/storage/repeated-manifest-version.md)
+- [New and idle tenants cost more requests and time than they needed](bugs/storage/requests-of-small-tenants.md)
 - [A version marker that was restored by hand hid flushed lines](bugs/storage/restored-marker-hid-deferred-lines.md)
 - [A restored level-0 object did not repair a missing or truncated deferred object](bugs/storage/restored-object-does-not-repair-deferred-key.md)
 - [`tenant unset` during a suspension deleted lines without `--confirm`](bugs/storage/retention-shortened-during-suspension.md)
@@ -452,6 +479,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [CI failed without a product bug](bugs/tests/ci-lint-cache-and-ports.md)
 - [The test of a corrupt WAL could read only the other copy](bugs/tests/corrupt-wal-test-read-the-other-copy.md)
 - [The test of a hedged push could cancel its own remote attempt](bugs/tests/hedge-test-canceled-its-remote-attempt.md)
+- [A paused process could still answer](bugs/tests/pause-was-asynchronous.md)
 - [Tests of queries counted hedged bucket reads](bugs/tests/query-tests-counted-hedged-reads.md)
 - [The race detector crashed in tests with a fake clock](bugs/tests/race-detector-crashed-in-synctest.md)
 - [The test of a record's repair truncated a live segment](bugs/tests/repair-test-truncated-a-live-segment.md)
@@ -459,6 +487,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The test of secrets in errors could reach another test's server](bugs/tests/secrets-test-reached-another-server.md)
 - [The simulation expected copies on disks that it had destroyed](bugs/tests/simulation-late-acknowledgement-of-a-resend.md)
 - [The simulation's operator overlooked a rolled-back stop](bugs/tests/simulation-rolled-back-stop-of-a-canceled-start.md)
+- [A clock test began before all nodes had the wrong time](bugs/tests/tail-clock-setup.md)
 - [Tests depended on the machine's load and on other tests](bugs/tests/tests-depended-on-load-and-on-other-tests.md)
 - [Tests assumed that a push is stored in one partition](bugs/tests/tests-ignored-hedged-pushes.md)
 
