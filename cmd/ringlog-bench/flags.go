@@ -91,6 +91,7 @@ func (f *runFlags) addLoadFlags() {
 	set.IntSliceVar(&f.config.FaultyNodes, "faulty-nodes", nil, "`indexes` in --urls of the nodes that you will stop or disconnect")
 	set.Float64Var(&noise.BurstMultiple, "burst", 0, "`multiple` of their ordinary rate that the bursting tenants send")
 	set.IntVar(&noise.BurstTenantCount, "burst-tenants", 1, "number of bursting tenants, the largest first")
+	set.IntVar(&noise.BurstTenant, "burst-tenant", 0, "`index` of the only bursting tenant; 0 is the largest")
 	set.IntVar(&noise.HotStreamCount, "hot-streams", 3, "streams that carry a tenant's burst; 0 for all of its streams")
 	set.IntVar(&searches.RuleCount, "rules", 0, "alerting rules, divided among the tenants and evaluated once a minute")
 	set.IntVar(&noise.HeavyQueryCount, "heavy-queries", 0, "full-range queries that the heavy tenant keeps running")

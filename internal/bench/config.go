@@ -100,6 +100,8 @@ type NoiseConfig struct {
 	BurstMultiple    float64 `json:"burst_multiple"`
 	BurstTenantCount int     `json:"burst_tenant_count"`
 	HotStreamCount   int     `json:"hot_stream_count"`
+	// BurstTenant bursts instead of the largest tenant. It must be 0 unless BurstTenantCount is 1.
+	BurstTenant int `json:"burst_tenant"`
 	// HeavyQueryCount is the number of full-range queries that HeavyTenant keeps running, for each generator.
 	HeavyQueryCount int `json:"heavy_query_count"`
 	HeavyTenant     int `json:"heavy_tenant"`
@@ -206,6 +208,8 @@ func (c *Config) validate() error {
 		return errors.New("a burst or a preload needs an open loop: set a rate")
 	case c.hasBurst() && (noise.BurstTenantCount < 1 || noise.BurstTenantCount > c.Workload.TenantCount):
 		return fmt.Errorf("burst tenant count %d must be from 1 to %d", noise.BurstTenantCount, c.Workload.TenantCount)
+	case noise.BurstTenant < 0 || noise.BurstTenant >= c.Workload.TenantCount || noise.BurstTenant > 0 && noise.BurstTenantCount > 1:
+		return fmt.Errorf("burst tenant %d must be from 0 to %d, and 0 if several tenants burst", noise.BurstTenant, c.Workload.TenantCount-1)
 	case noise.HeavyQueryCount > 0 && (noise.HeavyTenant < 0 || noise.HeavyTenant >= c.Workload.TenantCount):
 		return fmt.Errorf("heavy tenant %d must be from 0 to %d", noise.HeavyTenant, c.Workload.TenantCount-1)
 	case c.VerifiesTotals && (c.Workload.GeneratorCount < 2 || load.StartTime.IsZero() || target.System != SystemRinglog):

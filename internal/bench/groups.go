@@ -21,7 +21,8 @@ func (r *run) assignGroups(ctx context.Context) error {
 		r.groups[r.Noise.HeavyTenant] = groupHeavy
 	}
 	if r.hasBurst() {
-		for tenant := range r.Noise.BurstTenantCount {
+		for offset := range r.Noise.BurstTenantCount {
+			tenant := r.Noise.BurstTenant + offset
 			r.groups[tenant] = groupBurst
 			r.report.BurstBaseline += r.getBaseline(r.load, tenant)
 		}

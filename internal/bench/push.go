@@ -45,7 +45,7 @@ func (r *run) getPushRate(flow int) float64 {
 	}
 	burstShare := 0.0
 	for tenant := 0; r.hasBurst() && tenant < r.Noise.BurstTenantCount; tenant++ {
-		burstShare += r.load.GetShare(tenant)
+		burstShare += r.load.GetShare(r.Noise.BurstTenant + tenant)
 	}
 	return rate * burstShare * (r.Noise.BurstMultiple - 1)
 }
@@ -56,7 +56,7 @@ func (r *run) newPush(flow, index int, sendTime time.Time) (push workload.Push, 
 	push.Tenant = r.load.ChooseTenant(push.Index, r.load.TenantCount)
 	multiple := 1.0
 	if flow == burstFlow {
-		push.Tenant = r.load.ChooseTenant(push.Index, r.Noise.BurstTenantCount)
+		push.Tenant = r.Noise.BurstTenant + r.load.ChooseTenant(push.Index, r.Noise.BurstTenantCount)
 		push.HotStreamCount = r.Noise.HotStreamCount
 		multiple = r.Noise.BurstMultiple - 1
 	}
