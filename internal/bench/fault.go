@@ -22,9 +22,11 @@ const (
 	actionThrottle = "cpu"
 	actionSlowDisk = "disk"
 	actionSlowLink = "link"
+	// actionSlowBucket injects slowBucketFaults.
+	actionSlowBucket = "slow"
 )
 
-// Fault kills, pauses or slows a node of a local cluster.
+// Fault kills, pauses or slows a node or the bucket of a local cluster.
 type Fault struct {
 	Action string `json:"action"`
 	// Speed is the fraction of its CPU time that a throttled node keeps.
@@ -44,7 +46,7 @@ type Fault struct {
 // stopsNode reports whether the node answers nothing during f.
 func (f Fault) stopsNode() bool { return f.Action == actionKill || f.Action == actionPause }
 
-var faultPattern = regexp.MustCompile(`^(?:(kill|pause)|(cpu)=([1-9]\d?)%|(disk|link)=([1-9]\d{0,3})ms):(?:(\d+)|rank([0-2]))@([^+]+)(?:\+(.+))?$`)
+var faultPattern = regexp.MustCompile(`^(?:(kill|pause|slow)|(cpu)=([1-9]\d?)%|(disk|link)=([1-9]\d{0,3})ms):(?:(\d+)|rank([0-2])|bucket)@([^+]+)(?:\+(.+))?$`)
 
 // ParseFault parses ACTION:NODE@START[+DURATION], such as kill:1@30s, pause:rank0@1m+20s or cpu=10%:2@1m.
 func ParseFault(text string) (Fault, error) {
@@ -52,10 +54,11 @@ func ParseFault(text string) (Fault, error) {
 		// The pattern makes both numbers valid or empty.
 		percent, _ := strconv.Atoi(match[3])
 		milliseconds, _ := strconv.Atoi(match[5])
-		nodeIndex, indexError := strconv.Atoi(match[6] + match[7])
+		nodeIndex, indexError := strconv.Atoi(cmp.Or(match[6], match[7], strconv.Itoa(bucketIndex)))
+		isValidTarget := match[1] == actionPause || (nodeIndex == bucketIndex) == (match[1] == actionSlowBucket)
 		start, startError := time.ParseDuration(match[8])
 		duration, durationError := time.ParseDuration(cmp.Or(match[9], "0s"))
-		if errors.Join(indexError, startError, durationError) == nil {
+		if isValidTarget && errors.Join(indexError, startError, durationError) == nil {
 			return Fault{
 				Action: match[1] + match[2] + match[4], Speed: float64(percent) / 100, Delay: time.Duration(milliseconds) * time.Millisecond,
 				NodeIndex: nodeIndex, IsRank: match[7] != "", Start: start, Duration: duration,
@@ -63,7 +66,8 @@ func ParseFault(text string) (Fault, error) {
 		}
 	}
 	return Fault{}, fmt.Errorf("invalid fault %q: expected ACTION:NODE@START[+DURATION], such as kill:1@30s+10s, "+
-		"where ACTION is kill, pause, cpu=10%%, disk=200ms or link=200ms, and NODE is an index or rank0 to rank2", text)
+		"where ACTION is kill, pause, cpu=10%%, disk=200ms or link=200ms, and NODE is an index or rank0 to rank2; "+
+		"or pause:bucket or slow:bucket", text)
 }
 
 // resolveFaults replaces each rank with the index of its node, and tells the monitor which nodes may miss a sample.
@@ -98,14 +102,18 @@ func (r *run) injectFaults(ctx context.Context, nodeIndex int) error {
 		if !wait.SleepUntil(ctx, r.startTime.Add(fault.Start)) {
 			break
 		}
-		if err := r.injectFault(ctx, fault, r.local.cluster.Nodes[nodeIndex]); err != nil {
+		if err := r.injectFault(ctx, fault); err != nil {
 			return fmt.Errorf("fault of node %d at %s: %w", nodeIndex, fault.Start, err)
 		}
 	}
 	return nil
 }
 
-func (r *run) injectFault(ctx context.Context, fault Fault, node *localcluster.Process) error {
+func (r *run) injectFault(ctx context.Context, fault Fault) error {
+	if fault.NodeIndex == bucketIndex {
+		return r.injectBucketFault(ctx, fault)
+	}
+	node := r.local.cluster.Nodes[fault.NodeIndex]
 	r.Logger.Info("starting a fault", "node", node.ID, "action", fault.Action)
 	if fault.Action == actionKill {
 		return r.killNode(ctx, fault, node)

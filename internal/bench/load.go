@@ -37,6 +37,7 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	if r.local != nil {
 		background.Go(func() error { return r.local.guardDisk(loadContext) })
+		background.Go(func() error { return r.injectFaults(loadContext, bucketIndex) })
 	}
 	group.Go(func() { r.recordWindows(loadContext, ctx) })
 	group.Go(func() { r.runReaders(loadContext, ctx) })

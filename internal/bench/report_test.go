@@ -77,13 +77,14 @@ func TestParseFault(t *testing.T) {
 		"kill:1@30s":       {Action: actionKill, NodeIndex: 1, Start: 30 * time.Second},
 		"pause:12@1m+20s":  {Action: actionPause, NodeIndex: 12, Start: time.Minute, Duration: 20 * time.Second},
 		"link=200ms:1@1s":  {Action: actionSlowLink, Delay: 200 * time.Millisecond, NodeIndex: 1, Start: time.Second},
+		"slow:bucket@1s":   {Action: actionSlowBucket, NodeIndex: bucketIndex, Start: time.Second},
 		"cpu=55%:rank2@1s": {Action: actionThrottle, Speed: 0.55, NodeIndex: 2, IsRank: true, Start: time.Second},
 	} {
 		if actual, err := ParseFault(text); actual != expected || err != nil {
 			t.Errorf("ParseFault(%q) = %+v, %v; expected %+v", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"kill:1", "stop:1@1s", "kill:1@30", "kill:-1@1s", "pause:1@1s+", "cpu=0%:1@1s", "kill:rank3@1s"} {
+	for _, text := range []string{"kill:1", "stop:1@1s", "kill:1@30", "kill:-1@1s", "pause:1@1s+", "cpu=0%:1@1s", "kill:rank3@1s", "slow:1@1s", "kill:bucket@1s"} {
 		if actual, err := ParseFault(text); err == nil {
 			t.Errorf("ParseFault(%q) = %+v; expected an error", text, actual)
 		}
