@@ -2,7 +2,9 @@ package push
 
 import (
 	"errors"
+	"regexp"
 	"slices"
+	"strings"
 
 	"ringlog/internal/status"
 )
@@ -29,6 +31,9 @@ var (
 
 	errUnsupportedAction = errors.New(`the actions "update" and "delete" are not supported; expected "index" or "create"`)
 	errLongDocumentID    = errors.New(`"_id" exceeds the limit of 512 bytes`)
+
+	// actionLinePattern matches an action whose parameters are empty or name a target. Other objects of that form are documents.
+	actionLinePattern = regexp.MustCompile(`^\{\s*"(index|create|update|delete)"\s*:\s*\{(\s*|[^{}]*"_(index|id|type)"[^{}]*)\}\s*\}$`)
 )
 
 // bulkAction is the line that precedes a document, such as {"index": {"_index": "name", "_id": "1"}}.
@@ -38,7 +43,8 @@ type bulkAction struct {
 }
 
 // decodeBulk reads pairs of an action line and a document line. As in Elasticsearch, an invalid document rejects only its
-// item, and an invalid action line the whole request, since it may be a document without an action.
+// item, and an invalid action line the whole request, since it may be a document without an action. The line after an action
+// is its document even if it is blank, so that an invalid document cannot shift the later pairs.
 //
 // An ID is stored as metadata, and so is part of its entry's identity. In the origin, it would reorder equal timestamps.
 func (d *Decoder) decodeBulk(request *Request, message []byte) {
@@ -49,6 +55,9 @@ func (d *Decoder) decodeBulk(request *Request, message []byte) {
 	expectsDocument := false
 	for range e.readLines() {
 		if !expectsDocument {
+			if !e.json.hasContent() {
+				continue
+			}
 			action = e.readBulkAction()
 			if expectsDocument = action.kind != actionDelete; expectsDocument || e.err != nil {
 				continue
@@ -100,13 +109,20 @@ func (s *jsonScanner) expectLineEnd() {
 // decodeBulkItem reads the document of action, if it has one, and reports whether it is accepted.
 func (e *eventDecoder) decodeBulkItem(action bulkAction) bool {
 	e.eventLabels[serviceNameIndex+1].value = action.index
-	if action.kind > actionCreate {
+	if action.kind == actionDelete {
 		return e.addDocument(nil, errUnsupportedAction)
 	}
+	start := e.json.offset
 	line := e.readObject()
 	e.json.expectLineEnd()
 	cause := e.takeSyntaxError()
-	if len(action.id) > maxDocumentIDBytes {
+	switch {
+	case isActionLine(line):
+		e.fail(status.Errorf(status.InvalidArgument, "expected a document at byte %d, found the action line %.100q", start, line))
+		return false
+	case action.kind == actionUpdate:
+		return e.addDocument(nil, errUnsupportedAction)
+	case len(action.id) > maxDocumentIDBytes:
 		return e.addDocument(line, errLongDocumentID)
 	}
 	// A truncated ID would not distinguish its entry.
@@ -114,7 +130,19 @@ func (e *eventDecoder) decodeBulkItem(action bulkAction) bool {
 		e.hasEntryIDs = false
 	}
 	e.addMetadata(viewBytes(documentIDName), action.id, rankRecord)
-	return e.addDocument(line, cause)
+	timestamp := e.beginDocument(cause)
+	// The timestamp is part of an entry's identity, and each resend has another arrival time.
+	if timestamp == missingTimestamp && len(action.id) > 0 {
+		e.invalidate(`a document with an "_id" requires a time, such as in the field %.100q, so that a resend is stored once`, e.fields[0].path)
+	}
+	return e.addEvent(timestamp, line)
+}
+
+func isActionLine(line []byte) bool {
+	// The first key excludes nearly all documents, at a lower cost than the pattern.
+	_, rest, _ := strings.Cut(viewString(line), `"`)
+	firstKey, _, _ := strings.Cut(rest, `"`)
+	return slices.Contains(BulkActions[:], firstKey) && actionLinePattern.Match(line)
 }
 
 // decodeDocument reads the one document of a request to the index API.

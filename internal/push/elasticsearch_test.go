@@ -19,7 +19,8 @@ var bulkExample = []string{
 	`{"index":{}}`, `{"@timestamp":1}`,
 	`{"index":{"_id":"` + strings.Repeat("x", maxDocumentIDBytes+1) + `"}}`, `{}`,
 	``,
-	`{ "create" : { "_id" : 7 } }` + "\r", `{"log":"b"}` + "\r",
+	`{ "create" : { "_id" : 7 } }` + "\r", testDocument + "\r",
+	`{"create":{"_id":null}}`, `{"log":"b"}`,
 }
 
 func TestBulkReportsEachItem(t *testing.T) {
@@ -29,11 +30,12 @@ func TestBulkReportsEachItem(t *testing.T) {
 	checkEqual(t, nil, err)
 	checkEqual(t, []outputEntry{
 		{Labels: `{index="a", service_name="a"}`, Timestamp: eventTime, Line: testDocument},
-		{Labels: `{index="path", service_name="path"}`, Timestamp: testTime, Line: `{"log":"b"}`, Metadata: pairs{"_id": "7"}},
+		{Labels: `{index="path", service_name="path"}`, Timestamp: eventTime, Line: testDocument, Metadata: pairs{"_id": "7"}},
+		{Labels: `{index="path", service_name="path"}`, Timestamp: testTime, Line: `{"log":"b"}`},
 	}, entries, ignoreDerivedFields)
 	checkEqual(t, []byte{
 		actionIndex, ItemRejected + actionDelete, ItemRejected + actionUpdate, ItemRejected + actionCreate,
-		ItemRejected + actionIndex, ItemRejected + actionIndex, ItemRejected + actionIndex, actionCreate,
+		ItemRejected + actionIndex, ItemRejected + actionIndex, ItemRejected + actionIndex, actionCreate, actionCreate,
 	}, []byte(rejection.Items))
 	checkEqual(t, 6, rejection.EntryCount)
 }
@@ -67,6 +69,17 @@ func TestI1DocumentIDsSurviveRebatching(t *testing.T) {
 	// Equal documents without an ID, in different pushes, are different events.
 	if first, second := decodeDocuments("a", "")[1], decodeDocuments("b", "")[1]; first.Origin == second.Origin {
 		t.Errorf("expected different origins, actual %d twice", first.Origin)
+	}
+}
+
+func TestI1DocumentWithAnIDRequiresATimestamp(t *testing.T) {
+	for _, document := range []string{`{"log":"a"}`, `{"@timestamp":null}`, `{"@timestamp":0}`, `{"time":0.25}`} {
+		entries, rejection, err := decodeEntries(newEventRequest(t, ElasticsearchBulk, "",
+			`{"index":{"_id":"a"}}`, document, `{"index":{"_id":"b"}}`, testDocument))
+		checkEqual(t, nil, err)
+		checkEqual(t, []string{testDocument}, listLines(entries))
+		checkEqual(t, []byte{ItemRejected + actionIndex, actionIndex}, []byte(rejection.Items))
+		checkEqual(t, true, strings.Contains(rejection.Message, `a document with an "_id" requires a time, such as in the field "@timestamp"`))
 	}
 }
 

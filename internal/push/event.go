@@ -124,7 +124,7 @@ func (e *eventDecoder) declareField(path string, labelIndex int) {
 	}
 }
 
-// readLines confines the scanner to each line that is not blank, so that a syntax error cannot affect the next line.
+// readLines confines the scanner to each line, so that a syntax error cannot affect the next line.
 func (e *eventDecoder) readLines() iter.Seq[struct{}] {
 	return func(yield func(struct{}) bool) {
 		s, message := e.json, e.json.data
@@ -134,7 +134,7 @@ func (e *eventDecoder) readLines() iter.Seq[struct{}] {
 			if s.endsAtLineBreak = length >= 0; s.endsAtLineBreak {
 				s.data = message[:start+length]
 			}
-			if s.hasContent() && !yield(struct{}{}) {
+			if !yield(struct{}{}) {
 				return
 			}
 		}
@@ -156,12 +156,17 @@ func (e *eventDecoder) takeSyntaxError() error {
 	return err
 }
 
-// readObject reads a JSON object, collects its fields, and returns its source text.
-func (e *eventDecoder) readObject() []byte {
-	s := e.json
+// expectObjectStart fails unless an object is next. It reads only white space.
+func (s *jsonScanner) expectObjectStart() {
 	if s.peek() != '{' {
 		s.failExpecting("an object")
 	}
+}
+
+// readObject reads a JSON object, collects its fields, and returns its source text.
+func (e *eventDecoder) readObject() []byte {
+	s := e.json
+	s.expectObjectStart()
 	start := s.offset
 	e.collectFields("")
 	return s.data[start:s.offset:s.offset]
@@ -275,9 +280,14 @@ func (e *eventDecoder) addEvent(timestamp int64, line []byte) (isAccepted bool) 
 
 // addDocument adds the event whose fields readObject has collected. A cause that is not nil rejects it.
 func (e *eventDecoder) addDocument(line []byte, cause error) (isAccepted bool) {
+	return e.addEvent(e.beginDocument(cause), line)
+}
+
+// beginDocument is addDocument without the call of addEvent.
+func (e *eventDecoder) beginDocument(cause error) (timestamp int64) {
 	e.selectStream()
 	if cause != nil {
 		e.invalidate("%v", cause)
 	}
-	return e.addEvent(e.selectTimestamp(), line)
+	return e.selectTimestamp()
 }

@@ -96,7 +96,7 @@ func TestInvalidJSONLineRejectsOnlyItself(t *testing.T) {
 	checkEqual(t, []outputEntry{
 		{Labels: unknownLabels, Timestamp: testTime, Line: `{"n":1}`}, {Labels: unknownLabels, Timestamp: testTime, Line: `{"n":2}`},
 	}, entries, ignoreDerivedFields)
-	if !strings.HasPrefix(rejection.Message, "6 entries rejected, 2 accepted; first cause: invalid JSON at byte 0: expected an object") {
+	if !strings.HasPrefix(rejection.Message, "6 entries rejected, 2 accepted; first cause: invalid JSON at byte 1: expected an object") {
 		t.Errorf("unexpected message %q", rejection.Message)
 	}
 }

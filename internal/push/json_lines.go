@@ -1,11 +1,15 @@
 package push
 
 import (
+	"bytes"
+	"fmt"
 	"regexp"
 	"strings"
 
 	"ringlog/internal/status"
 )
+
+const jsonWhiteSpace = " \t\r\n"
 
 // serviceFields are the label fields of an NDJSON push whose URL selects no labels.
 var serviceFields = []string{"service.name", "service_name", "service", "app"}
@@ -24,24 +28,59 @@ func (f Format) ParseHeaders(_, contentEncoding string) (Format, Encoding, error
 	return f, encoding, err
 }
 
-// decodeJSONLines reads JSON objects. If none spans lines, a syntax error rejects only the rest of its line.
+// decodeJSONLines reads JSON objects and arrays of them. Line breaks matter only in a body that has a syntax error.
 func (d *Decoder) decodeJSONLines(request *Request, message []byte) {
 	e := d.beginEvents(request, message, nil, serviceFields)
-	e.rejectOtherProtocol()
-	if e.json.spansLines() {
-		e.json.readSequence(func() {
-			if line := e.readObject(); e.err == nil {
-				e.addDocument(line, nil)
-			}
-		})
+	if e.rejectOtherProtocol(); e.err != nil {
 		return
 	}
+	e.decodeObjects()
+	if syntaxError := e.err; syntaxError != nil && status.GetCode(syntaxError) == status.InvalidArgument {
+		d.reset(request, d.limits, d.sizeLimit)
+		d.beginEvents(request, message, nil, serviceFields).decodeValidLines(syntaxError)
+	}
+}
+
+func (e *eventDecoder) decodeObjects() {
+	e.json.readSequence(func() {
+		if line := e.readObject(); e.err == nil {
+			e.addDocument(line, nil)
+		}
+	})
+}
+
+// decodeValidLines reads a body that has syntaxError, and rejects each line that is not valid by itself. It fails the push
+// if no line is valid, or if a valid one may be a part of a larger value, and so no event.
+func (e *eventDecoder) decodeValidLines(syntaxError error) {
+	s, body, hasValidLine := e.json, e.json.data, false
 	for range e.readLines() {
-		for e.json.hasContent() {
-			line := e.readObject()
-			e.addDocument(line, e.takeSyntaxError())
+		if !s.hasContent() {
+			continue
+		}
+		start, end := s.offset, len(s.data)
+		s.readSequence(func() {
+			s.expectObjectStart()
+			s.skipValue(0)
+		})
+		switch cause := e.takeSyntaxError(); {
+		case cause != nil:
+			e.addDocument(body[start:end:end], cause)
+		case mayBeNested(body[:start], body[end:]):
+			e.fail(fmt.Errorf("%w; the whole push is rejected, because the line at byte %d may be nested in another value", syntaxError, start))
+		default:
+			s.offset, hasValidLine = start, true
+			e.decodeObjects()
 		}
 	}
+	if !hasValidLine {
+		e.fail(syntaxError)
+	}
+}
+
+// mayBeNested reports whether the text before or after a value has a token that adjoins only nested values.
+func mayBeNested(before, after []byte) bool {
+	before, after = bytes.TrimRight(before, jsonWhiteSpace), bytes.TrimLeft(after, jsonWhiteSpace)
+	return len(before) > 0 && strings.IndexByte(":[,", before[len(before)-1]) >= 0 || len(after) > 0 && strings.IndexByte(",]}", after[0]) >= 0
 }
 
 // otherProtocols holds the start of each body that would otherwise be stored as one line after a mistake in the URL.
@@ -64,19 +103,6 @@ func (e *eventDecoder) rejectOtherProtocol() {
 	if protocol, isKnown := otherProtocols[key]; isKnown && protocol.start.MatchString(rest) {
 		e.fail(status.Errorf(status.InvalidArgument, "a body that starts with %q belongs to the path %s", key, protocol.path))
 	}
-}
-
-// spansLines reports whether the data starts like an array of objects, or like an indented object. It reads a copy of the scanner.
-func (s *jsonScanner) spansLines() bool {
-	lookahead := *s
-	if lookahead.consume('[') {
-		return lookahead.peek() == '{' || lookahead.peek() == ']'
-	}
-	if !lookahead.consume('{') {
-		return false
-	}
-	start := lookahead.offset
-	return lookahead.peek() == '"' && strings.Contains(viewString(s.data[start:lookahead.offset]), "\n")
 }
 
 // readSequence reads all remaining data, which is values or arrays of them. readValue reads each value.

@@ -23,8 +23,16 @@ Fields such as `time` and `date` are often durations or business data. Rejecting
 `@timestamp` and a named field are strict. For rsyslog, `timegenerated` was preferred to `timereported`, which often has whole seconds:
 with one document in each request, equal messages within a second would be taken for a resend.
 
-Resuming after a syntax error at the next line is quadratic if the scanner may run past line ends (each line opens an object). So the
-scanner is confined to one line, unless the body starts as an array or an indented object.
+Resuming after a syntax error at the next line is quadratic if the scanner may run past line ends (each line opens an object). The first
+version chose from the body's start whether to confine the scanner to lines. For `{"a":` and a line break it chose wrongly, and stored an inner object.
+Now the body is read as one sequence. Only after a syntax error is it read again by lines, each accepted or rejected whole.
+
+Rejecting every such body is simpler, but loses a batch for one line of text. A nested value always follows `:`, `[` or `,`, and precedes
+`,`, `]` or `}`, so a valid line with such a neighbor rejects the push, and other lines are events. The cost is that text which ends
+in a colon rejects the push too.
+
+The bulk decoder skipped blank lines, so two blank documents shifted the pairs. The line after an action is now its document, even
+if it is blank. Two missing lines shift them too, so an action line in that position rejects the request.
 
 ## `_id`
 
@@ -36,8 +44,10 @@ scanner is confined to one line, unless the body starts as an array or an indent
 
 Origins must agree among equal timestamps to keep their order, so IDs count only if the whole push has them.
 
-An ID without a timestamp is not deduplicated. Identity includes the timestamp in every merge and query, so that would need a
+An ID without a timestamp is refused; at first it was stored again on each resend. Identity includes the timestamp in every merge and query, so deduplication would need a
 replicated index of IDs on the write path. Rounding the arrival time would falsify times and still miss some resends.
+A cache on the node misses each resend through another node. rsyslog and Telegraf are unaffected in the integration test, and Fluent Bit's
+`Generate_ID` is off by default. The defaults of other agents were not checked.
 
 ## Real agents
 
