@@ -53,6 +53,13 @@ The stricter test also found three faults of counts. A filter with a parser dese
 base won although it had the later copy, so its level is now the one that is subtracted. And whole attempts counted as equal despite their levels.
 
 A live tail follows arrivals, so one that is open during the resend shows the line once, with the resend's level.
+"Once" was wrong with a filter on the new level. After the history had evicted the line, and a merge had given it the first level, the filtered
+lookup found no earlier copy, and a second resend in another batch was sent again. That lookup now omits the filter, and the line is reported as dropped.
+No line is lost: a filter on the first level selects the first copy, which the tail reads unless it precedes the tail.
+
+The resend's record does not show the first level; only the store does. Finding it would take the check above for each line of each tail, and a
+search, possibly of the bucket, for each page with a line that the old rules misjudge. That would last forever, and make those tails wait
+for a slow bucket, to replace a better level by a worse one. It was not built.
 
 ## Colons
 

@@ -138,6 +138,10 @@ func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries 
 	}
 	var found []*candidate
 	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery) (err error) {
+		if running.unfiltered != nil {
+			// Copies can differ in their level, and a merge keeps that of the first.
+			running.canonical = *running.unfiltered
+		}
 		if running.tracker, err = running.query.TrackTailSources(ctx, running.scope, mayHaveCopy); err == nil {
 			found, err = running.findFirstCopies(ctx, running.scope, listIdentities(entries))
 		}
