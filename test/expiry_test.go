@@ -65,18 +65,11 @@ func checkLateCopyIsHidden(t *testing.T, cluster testCluster) {
 		client.push(imported)
 		client.push(newStream(labels{"app": "a"}, oldTime, "expired"), newStream(labels{"app": "a"}, baseTime, "recent"))
 		cluster.runAdmin(t, "compact").requireExit(0)
-		objects := map[string][]byte{}
-		for _, key := range listKeys(t, store, "tenants/"+tenant+"/") {
-			data, _, err := store.Get(t.Context(), key, "")
-			requireNoError(t, err)
-			objects[key] = data
-		}
+		restoreObjects := saveTenantObjects(t, store, tenant)
 		cluster.runAdmin(t, "tenant", "set", tenant, setting[0]+"="+setting[1], "--confirm").requireExit(0)
 		cluster.compact(t, 0)
 		cluster.runAdmin(t, "tenant", "unset", tenant, setting[0], "--confirm").requireExit(0)
-		for key, data := range objects {
-			requireNoError(t, store.Put(t.Context(), key, data))
-		}
+		restoreObjects()
 		cluster.runAdmin(t, "rebuild", "manifests/"+tenant, "--confirm").requireExit(0)
 		requireLines("recent")
 		for range 2 {

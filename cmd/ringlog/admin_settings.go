@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/admin"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
 	"ringlog/internal/storage/backup"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
@@ -53,6 +54,7 @@ func (f *adminFlags) adaptRegistryCommand(run registryCommand, isReadOnly bool) 
 		}
 		registry := tenant.NewRegistry(store)
 		registry.CheckConversion = func(storedFormat int) error { return checkEarlierReleaseStopped(command, store, storedFormat) }
+		registry.SetExpiryReader(catalog.NewStore(catalog.Config{Bucket: store}).ReadExpiries)
 		return run(command, registry, arguments)
 	})
 }

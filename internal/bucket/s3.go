@@ -172,7 +172,7 @@ func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInf
 		if len(page) < listPageSize {
 			return nil
 		}
-		options.StartAfter = b.prefix + page[len(page)-1].Key
+		options.StartAfter = b.prefix + getNextPageStart(ctx, page[len(page)-1].Key)
 	}
 }
 

@@ -49,6 +49,18 @@ type rootVersion3 struct {
 }
 
 func decodeRoot(data []byte) (root, uint64, error) {
+	value, version, err := decodeEarlierRoot(data)
+	if errors.Is(err, envelope.ErrUnsupportedVersion) {
+		return document.NewCBORCodec[root](rootFormat).Decode(data)
+	}
+	if version > emptyRootVersion {
+		value.Expiries = []model.Expiry{model.NewUnknownExpiry(model.UnboundedEnd)}
+	}
+	return value, version, err
+}
+
+// decodeEarlierRoot decodes formats 1 to 3, which have no usable record of expiries.
+func decodeEarlierRoot(data []byte) (root, uint64, error) {
 	if old, version, err := document.NewCBORCodec[rootVersion3](rootFormat3).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
 		return root{
 			Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources,
@@ -58,11 +70,9 @@ func decodeRoot(data []byte) (root, uint64, error) {
 	if old, version, err := document.NewCBORCodec[rootVersion2](manifestFormat).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
 		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources, RemovalCount: old.RemovalCount}, version, err
 	}
-	if old, version, err := document.NewCBORCodec[rootVersion1](documentFormat).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
-		old.Tree.unsealChildren()
-		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources}, version, err
-	}
-	return document.NewCBORCodec[root](rootFormat).Decode(data)
+	old, version, err := document.NewCBORCodec[rootVersion1](documentFormat).Decode(data)
+	old.Tree.unsealChildren()
+	return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources}, version, err
 }
 
 var (

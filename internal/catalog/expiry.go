@@ -4,20 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
 
 // A commit that expires entries records its cutoff in the root. Only a change that lengthens the retention reads that record;
-// tenant/expired.go has the protocol.
+// tenant/expired.go has the protocol. A root that has lost its record, or never had one, holds a model.NewUnknownExpiry instead.
 
 const (
-	// expiryArrivalMargin covers the lag of this node's corrected clock behind those that assign arrivals.
-	expiryArrivalMargin = 5 * time.Second
+	// unknownEndMargin covers the tolerance of the corrected clocks, and modification times in whole seconds.
+	unknownEndMargin = time.Second
 	// maxParallelExpiryReads bounds the manifests that ReadExpiries works on at once.
 	maxParallelExpiryReads = 64
 )
@@ -30,7 +34,7 @@ func (r *root) addExpiries(change Change, settingsVersion uint64, now time.Time)
 		lastRemoved = max(lastRemoved, change.Remove[index].Section.TimeRange.Max)
 	}
 	for _, expired := range change.Expired {
-		expired.IsRetention, expired.ArrivalEnd = false, now.Add(expiryArrivalMargin).UnixMicro()
+		expired.IsRetention, expired.ArrivalEnd = false, now.Add(model.ExpiryArrivalMargin).UnixMicro()
 		lastTimestamp := lastRemoved
 		r.Expiries = slices.Clone(r.Expiries)
 		if index := slices.IndexFunc(r.Expiries, func(other model.Expiry) bool { return other.Deletion.HasSameSelectors(expired) }); index >= 0 {
@@ -50,38 +54,81 @@ func (s *Store) getSettingsVersion() uint64 {
 	return s.freshness.getSettingsVersion()
 }
 
+// getUnknownEnd returns the end of an unknown expiry whose commits precede lastTime.
+func getUnknownEnd(lastTime time.Time) int64 { return lastTime.Add(unknownEndMargin).UnixMicro() }
+
+// boundUnknownExpiry gives end to the unknown expiry of a root that was decoded from an earlier format. It replaces r.Expiries.
+func (r *root) boundUnknownExpiry(end int64) {
+	if len(r.Expiries) == 0 {
+		return
+	}
+	if current, isUnknown := r.Expiries[0].GetUnknownEnd(); isUnknown && current == model.UnboundedEnd {
+		r.Expiries = append([]model.Expiry{model.NewUnknownExpiry(end)}, r.Expiries[1:]...)
+	}
+}
+
+// listCommitEnds maps each tenant that has a root or a version marker to the getUnknownEnd of their last modification.
+func (s *Store) listCommitEnds(ctx context.Context) (map[string]int64, error) {
+	ends := map[string]int64{}
+	for _, prefix := range []string{manifestPrefix, markerPrefix + manifestPrefix} {
+		if err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
+			if tenant, isRoot := ParseManifestKey(strings.TrimPrefix(info.Key, markerPrefix)); isRoot {
+				ends[tenant] = max(ends[tenant], getUnknownEnd(info.Modified))
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return ends, nil
+}
+
 // ReadExpiries is a tenant.ExpiryReader. It gives each root a new version first, so a commit in flight has either applied, or
 // evaluates its Change.CheckPrecondition again.
-func (s *Store) ReadExpiries(ctx context.Context, isSelected func(tenant string) bool) (map[string][]model.Expiry, error) {
-	tenants, err := s.ListTenants(ctx)
+func (s *Store) ReadExpiries(ctx context.Context, namedTenants []string, isSelected func(tenant string) bool) (map[string][]model.Expiry, error) {
+	commitEnds, err := s.listCommitEnds(ctx)
 	if err != nil {
 		return nil, err
 	}
-	tenants = slices.DeleteFunc(tenants, func(tenant string) bool { return !isSelected(tenant) })
-	expiries, isUnreadable := make([][]model.Expiry, len(tenants)), make([]bool, len(tenants))
-	if err := s.environment.RunUntilError(ctx, len(tenants), maxParallelExpiryReads, func(ctx context.Context, index int) (err error) {
-		expiries[index], err = s.readFinalExpiries(ctx, tenants[index])
-		if isUnreadable[index] = IsDamage(err) || errors.Is(err, envelope.ErrUnsupportedVersion); err == nil || isUnreadable[index] {
-			return nil
+	if namedTenants == nil {
+		if namedTenants, err = s.ListTenantsWithoutDocuments(bucket.WithSparseListing(ctx, path.Clean(tenantPrefix))); err != nil {
+			return nil, err
 		}
-		return fmt.Errorf("read the expiries of tenant %q: %w", tenants[index], err)
+	}
+	for _, tenant := range namedTenants {
+		if _, isListed := commitEnds[tenant]; !isListed {
+			commitEnds[tenant] = model.UnboundedEnd
+		}
+	}
+	tenants := slices.DeleteFunc(slices.Sorted(maps.Keys(commitEnds)), func(tenant string) bool { return !isSelected(tenant) })
+	expiries := make([][]model.Expiry, len(tenants))
+	if err := s.environment.RunUntilError(ctx, len(tenants), maxParallelExpiryReads, func(ctx context.Context, index int) (err error) {
+		tenant := tenants[index]
+		expiries[index], err = s.readFinalExpiries(ctx, tenant, commitEnds[tenant])
+		if IsDamage(err) || errors.Is(err, envelope.ErrUnsupportedVersion) {
+			expiries[index] = []model.Expiry{model.NewUnknownExpiry(commitEnds[tenant])}
+		} else if err != nil {
+			return fmt.Errorf("read the expiries of tenant %q: %w", tenant, err)
+		}
+		return nil
 	}); err != nil {
 		return nil, err
 	}
 	byTenant := map[string][]model.Expiry{}
 	for index, tenant := range tenants {
-		if len(expiries[index]) > 0 || isUnreadable[index] {
+		if len(expiries[index]) > 0 {
 			byTenant[tenant] = expiries[index]
 		}
 	}
 	return byTenant, nil
 }
 
-func (s *Store) readFinalExpiries(ctx context.Context, tenant string) ([]model.Expiry, error) {
+func (s *Store) readFinalExpiries(ctx context.Context, tenant string, commitEnd int64) ([]model.Expiry, error) {
 	manifest, err := s.ReadManifest(ctx, tenant)
 	if err != nil || manifest.Version() == 0 {
 		return nil, err
 	}
+	manifest.snapshot.Value.boundUnknownExpiry(commitEnd)
 	if manifest, err = manifest.advanceVersion(ctx); err != nil {
 		return nil, err
 	}

@@ -69,6 +69,7 @@ func TestMarkerFormats(t *testing.T) {
 func TestRootFormats(t *testing.T) {
 	ids := model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}
 	expected := root{Epoch: 2, MinEpoch: 1, Tree: newGoldenPage(), Sources: []Source{{Partition: 3, IDs: ids}}}
+	expected.Expiries = []model.Expiry{model.NewUnknownExpiry(model.UnboundedEnd)}
 	actual, version, err := rootCodec.Decode(goldentest.Read(t, "v1.root", nil))
 	if err != nil || version != 6 || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("v1.root is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)

@@ -76,6 +76,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	// The marker may have been lost with its deferrals, and a corrupt one records none.
 	hasDeferral := len(deferred) > 0 || state.IsMarkerCorrupt
 	if base == nil {
+		rebuilt.Expiries = []model.Expiry{model.NewUnknownExpiry(getUnknownEnd(s.environment.Now()))}
 		err = r.replaceRoot(ctx, state, r.epoch, rebuilt, hasDeferral)
 	} else {
 		err = r.commitWithRetry(ctx, rebuilt, objects, live, hasDeferral)
@@ -218,6 +219,7 @@ func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, obj
 			}
 		}
 		next := rebuilt
+		next.Expiries = manifest.snapshot.Value.Expiries
 		if next.Tree, err = r.editTree(ctx, rebuilt, added, removed); err != nil {
 			return err
 		}

@@ -63,7 +63,11 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 func (m *Manifest) update(ctx context.Context, modify func(current *Manifest, mayHaveApplied bool) (*root, error),
 ) (*Manifest, error) {
 	updated, err := m.store.getRootDocument(m.tenant).UpdateAndMark(ctx, m.snapshot, func(current rootSnapshot, mayHaveApplied bool) (*root, error) {
-		return modify(m.store.newManifest(m.tenant, current), mayHaveApplied)
+		next, err := modify(m.store.newManifest(m.tenant, current), mayHaveApplied)
+		if next != nil {
+			next.boundUnknownExpiry(getUnknownEnd(m.store.environment.Now()))
+		}
+		return next, err
 	})
 	if err != nil {
 		return nil, err

@@ -2,7 +2,9 @@ package model
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -36,6 +38,20 @@ type Expiry struct {
 	// SettingsVersion is at most the version of the settings in which the commit has confirmed the retention.
 	SettingsVersion uint64
 }
+
+// NewUnknownExpiry returns the Expiry that stands for a lost record: any commit before end, in Unix microseconds, may have expired entries.
+func NewUnknownExpiry(end int64) Expiry { return Expiry{Deletion: Deletion{ArrivalEnd: end}} }
+
+// GetUnknownEnd returns the argument of NewUnknownExpiry, if e is its result.
+func (e Expiry) GetUnknownEnd() (end int64, isUnknown bool) {
+	return e.Deletion.ArrivalEnd, e.Deletion.Query == ""
+}
+
+// UnboundedEnd is the end of an unknown Expiry whose commits may have lasted until now.
+const UnboundedEnd = math.MaxInt64
+
+// ExpiryArrivalMargin covers the lag of a node's corrected clock behind those that assign arrivals.
+const ExpiryArrivalMargin = 5 * time.Second
 
 // MaxExpiries bounds the expiries that are kept for a tenant. It exceeds the number of its retentions.
 const MaxExpiries = 64

@@ -39,7 +39,7 @@ func (s *services) CheckReadiness() error {
 
 func (s *services) checkReadinessIgnoringSpeed() error {
 	// A wrong clock does not isolate the node: its replicas do not depend on it, and it needs its peers to recover.
-	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check()); err != nil {
+	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check(), s.tenants.CheckRetentionsRecorded()); err != nil {
 		return err
 	}
 	if err := s.readiness.startError.Load(); err != nil {

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -29,9 +30,9 @@ const (
 	minHoldPollDelay, maxHoldPollDelay = 50 * time.Millisecond, time.Second
 )
 
-// ExpiryReader returns the expiries of those selected tenants that have any, and an empty element for each whose manifest is
-// damaged. No other expiry can then commit without reading the retention again.
-type ExpiryReader func(ctx context.Context, isSelected func(tenant string) bool) (map[string][]model.Expiry, error)
+// ExpiryReader returns the expiries of those selected tenants that have any. That of a damaged manifest is unknown. Unless
+// namedTenants is nil, it has all selected tenants. No other expiry can then commit without reading the retention again.
+type ExpiryReader func(ctx context.Context, namedTenants []string, isSelected func(tenant string) bool) (map[string][]model.Expiry, error)
 
 // expiredEntries describes what had expired of a tenant when its retention was lengthened.
 type expiredEntries struct {
@@ -40,6 +41,10 @@ type expiredEntries struct {
 	// MinVersion is the least model.Expiry.SettingsVersion that may still become a deletion. A longer retention has followed each
 	// earlier expiry, so its range may have unexpired entries.
 	MinVersion uint64 `json:"min_version"`
+	// UnknownEnd is the end of the last unknown expiry that has become deletions.
+	UnknownEnd int64 `json:"unknown_end,omitzero,string"`
+	// Shortening is the last one since the retention was lengthened.
+	Shortening shortening `json:"shortening,omitzero"`
 }
 
 func (c *registryContent) getExpiredEntries(tenant string) expiredEntries {
@@ -86,13 +91,15 @@ type expiryReading struct {
 	hold     pendingFence
 	tenants  tenantSet
 	expiries map[string][]model.Expiry
+	// confirmedTime follows the reading. It is zero if no expiry is unknown.
+	confirmedTime time.Time
 }
 
 // prepareLengthening completes t, which lengthens the retentions of tenants. If that needs a reading other than finished, which
 // may be nil, it returns that instead.
 func (r *Registry) prepareLengthening(t *transaction, tenants tenantSet, finished *expiryReading) (required *expiryReading) {
 	switch next := &t.root.Value; {
-	case r.readExpiries == nil || next.Format < formatVersion:
+	case r.readExpiries == nil:
 		next.MinExpiryVersion = t.root.Version + 1
 	case finished == nil || finished.hold != next.ExpiryHold || !maps.Equal(finished.tenants, tenants):
 		hold := next.ExpiryHold.addTenants(tenants, t.root.Version+1)
@@ -102,8 +109,11 @@ func (r *Registry) prepareLengthening(t *transaction, tenants tenantSet, finishe
 		return &expiryReading{hold: hold, tenants: tenants}
 	default:
 		next.ExpiryHold = pendingFence{}
+		// If this is newer than the base of t, the commit fails.
+		previous := r.content.Load()
 		for tenant, expiries := range finished.expiries {
-			t.addExpiryDeletions(tenant, expiries, r.getTime())
+			now := r.getTime()
+			t.addExpiryDeletions(tenant, slices.Concat(expiries, previous.assumeExpiries(tenant, expiries, finished.confirmedTime, now)), now)
 		}
 	}
 	t.root.Value.PendingFence = t.root.Value.PendingFence.addTenants(tenants, t.root.Version+1)
@@ -119,17 +129,41 @@ func (r *Registry) updateWithExpiries(ctx context.Context, modify func(*transact
 	defer r.lengtheningLock.Release(1)
 	reading, err := r.commitChange(ctx, modify, nil)
 	for ; err == nil && reading != nil; reading, err = r.commitChange(ctx, modify, reading) {
-		if reading.expiries, err = r.readExpiries(ctx, reading.tenants.containsTenant); err != nil {
+		if err = r.runReading(ctx, reading); err != nil {
 			return status.Errorf(status.Unavailable, "the longer retention is not stored; repeat the change: %w", err)
 		}
 	}
 	return err
 }
 
+func (r *Registry) runReading(ctx context.Context, reading *expiryReading) (err error) {
+	var namedTenants []string
+	if !reading.tenants[defaultTenantKey] {
+		namedTenants = slices.DeleteFunc(slices.Collect(maps.Keys(reading.tenants)), func(tenant string) bool { return tenant == defaultTenantKey })
+	}
+	if reading.expiries, err = r.readExpiries(ctx, namedTenants, reading.tenants.containsTenant); err != nil {
+		return err
+	}
+	for tenant, expiries := range reading.expiries {
+		if _, isFound := r.content.Load().getExpiredEntries(tenant).findNewUnknownEnd(expiries); isFound {
+			if reading.confirmedTime, err = r.confirmCurrentTime(ctx); err != nil {
+				return fmt.Errorf("the manifest of tenant %q has no record of its expiries, and %w: %w", tenant, errUnconfirmedTime, err)
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// addExpiryDeletions adds a deletion for each recorded expiry that has none. Those of stream retentions cover all arrivals until now.
 func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry, now time.Time) {
 	previous := t.getExpiredEntries(tenant)
 	next := expiredEntries{Deletions: slices.Clone(previous.Deletions), MinVersion: max(previous.MinVersion, t.root.Version+1)}
 	for _, expiry := range expiries {
+		if end, isUnknown := expiry.GetUnknownEnd(); isUnknown {
+			next.UnknownEnd = end
+			continue
+		}
 		// A restored manifest may be newer than the settings.
 		next.MinVersion = max(next.MinVersion, expiry.SettingsVersion+1)
 		if expiry.SettingsVersion < max(previous.MinVersion, t.root.Value.MinExpiryVersion) {

@@ -25,7 +25,8 @@ const lengtheningTime = 5000
 func newExpiryStore(t *testing.T) *expiryStore {
 	s := &expiryStore{Store: newTestStore(t, buckettest.NewMemory(), ""), interceptRead: func() error { return nil }}
 	s.getTime = func() time.Time { return time.UnixMicro(lengtheningTime) }
-	s.readExpiries = func(_ context.Context, isSelected func(string) bool) (map[string][]model.Expiry, error) {
+	s.readConfirmedTime = func(context.Context) (time.Time, error) { return s.getTime(), nil }
+	s.readExpiries = func(_ context.Context, _ []string, isSelected func(string) bool) (map[string][]model.Expiry, error) {
 		checkEqual(t, []bool{true, false}, []bool{isSelected("acme"), isSelected("other")})
 		expiries := map[string][]model.Expiry{"acme": s.expiries}
 		return expiries, s.interceptRead()

@@ -33,6 +33,7 @@ type Cluster interface {
 }
 
 // Start records mode, if the cluster has none yet, and the retentions of the file. A node calls it before it serves.
+// If a longer retention needs the confirmed time, which a starting node lacks, Run records it. The hold stops expiries meanwhile.
 func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 	file := s.file.Load()
 	err := s.update(ctx, func(t *transaction) error {
@@ -43,12 +44,27 @@ func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 		}
 		return err
 	})
+	if errors.Is(err, errUnconfirmedTime) {
+		err = s.update(ctx, func(t *transaction) error {
+			t.root.Value.AuthMode = cmp.Or(t.root.Value.AuthMode, mode)
+			return nil
+		})
+	} else if err == nil {
+		s.recordedFile.Store(file)
+	}
 	if err != nil {
 		return err
 	}
-	s.recordedFile.Store(file)
 	_, err = s.advanceMarker(ctx, s.content.Load().root)
 	return err
+}
+
+// CheckRetentionsRecorded fails until Start or Run has recorded the retentions of a file.
+func (s *Store) CheckRetentionsRecorded() error {
+	if s.recordedFile.Load() == nil {
+		return fmt.Errorf("a longer retention of the configuration file is not recorded yet: %w", errUnconfirmedTime)
+	}
+	return nil
 }
 
 // recordFile records the retentions of the file if it was reloaded. Each content is recorded once, so a node with an

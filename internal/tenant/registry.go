@@ -46,6 +46,8 @@ type Registry struct {
 	// readExpiries and fenceExpiries may be nil.
 	readExpiries  ExpiryReader
 	fenceExpiries ExpiryFencer
+	// readConfirmedTime returns the zero time with an error.
+	readConfirmedTime func(context.Context) (time.Time, error)
 	// lengthenedVersion is the version of the last pendingFence that this Registry has tried to commit.
 	lengthenedVersion atomic.Uint64
 }

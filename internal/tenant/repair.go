@@ -5,9 +5,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
 
@@ -38,12 +40,13 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	}
 	t := &transaction{registryContent: *r.content.Load()}
 	version = max(version, stored.Version, t.root.Version)
-	if !t.root.Exists() || t.root.Version < version || r.root.CheckHash(marker, t.root) != nil {
+	isIncomplete := !t.root.Exists() || t.root.Version < version || r.root.CheckHash(marker, t.root) != nil
+	if isIncomplete {
 		t = &transaction{}
 		t.root.Value.Suspension, t.root.Value.AuthMode = suspendedByRepair, AuthToken
 		// The suspension lengthens every retention.
 		t.root.Value.PendingFence = pendingFence{Version: version + 1}
-		t.root.Value.MinExpiryVersion = version + 1
+		t.root.Value.MinExpiryVersion = stored.Value.MinExpiryVersion
 		if stored.Version == version && r.root.CheckHash(marker, stored) == nil && stored.Value.AuthMode == AuthHeader {
 			t.root.Value.AuthMode = AuthHeader
 		}
@@ -67,7 +70,56 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	if err := r.checkConversion(storedFormat); err != nil {
 		return err
 	}
+	if isIncomplete {
+		if stored, err = r.holdExpiriesInRepair(ctx, stored, stored.Version == version && r.root.CheckHash(marker, stored) == nil); err == nil {
+			version = max(version, stored.Version)
+			err = r.keepExpiriesInRepair(ctx, t, version)
+		}
+		if err != nil {
+			return status.Errorf(status.Unavailable, "the settings are not repaired; repeat the command: %w", err)
+		}
+	}
 	return r.commitRepair(ctx, t, stored.ETag, version)
+}
+
+// SetExpiryReader lets RepairSettings of a Registry without a Store keep expired entries hidden. It must precede all other calls.
+func (r *Registry) SetExpiryReader(readExpiries ExpiryReader) {
+	r.readExpiries, r.getTime = readExpiries, time.Now
+	r.readConfirmedTime = func(context.Context) (time.Time, error) { return time.Time{}, errors.New("this process is not a node") }
+}
+
+// holdExpiriesInRepair commits a hold if stored is the newest root: a node that has the damaged pages in memory still expires
+// entries. With any other root, no node can read a retention.
+func (r *Registry) holdExpiriesInRepair(ctx context.Context, stored document.Snapshot[root], isNewest bool) (document.Snapshot[root], error) {
+	if r.readExpiries == nil || !isNewest || stored.Value.Format != formatVersion {
+		return stored, nil
+	}
+	next := stored.Value
+	next.Version++
+	next.ExpiryHold = pendingFence{Version: next.Version}
+	return r.root.Write(ctx, stored, next)
+}
+
+// keepExpiriesInRepair adds the deletions of the recorded expiries to t, whose suspension lengthens every retention.
+// The pages of t may be outdated, so their retentions permit no assumed expiry.
+func (r *Registry) keepExpiriesInRepair(ctx context.Context, t *transaction, version uint64) error {
+	if r.readExpiries != nil {
+		byTenant, err := r.readExpiries(ctx, nil, func(string) bool { return true })
+		if err != nil {
+			return err
+		}
+		t.root.Version = version
+		for tenant, expiries := range byTenant {
+			recorded := slices.DeleteFunc(slices.Clone(expiries), func(expiry model.Expiry) bool {
+				_, isUnknown := expiry.GetUnknownEnd()
+				return isUnknown
+			})
+			// A lost page may have had these deletions. The imports since then are exempt only from the recorded ArrivalEnd.
+			t.addExpiryDeletions(tenant, recorded, time.Time{})
+		}
+	}
+	t.root.Value.MinExpiryVersion = version + 1
+	return nil
 }
 
 // checkPageFormats fails if a later release has written a page among keys, which a repair would delete.
@@ -198,6 +250,13 @@ func (r *Registry) readNewestPages(ctx context.Context, keys []string, t *transa
 		maps.Copy(merged.Retentions, stored.Retentions)
 		for tenant, lifecycle := range stored.Lifecycles {
 			merged.Lifecycles[tenant] = merged.Lifecycles[tenant].mergeLifecycle(lifecycle)
+		}
+		for tenant, expired := range stored.Expired {
+			// Imports are exempt from the deletions of the committed page, and so from those with a lower ArrivalEnd.
+			other := merged.Expired[tenant].Deletions
+			if len(other) == 0 || len(expired.Deletions) > 0 && expired.Deletions.GetLastArrivalEnd() < other.GetLastArrivalEnd() {
+				merged.Expired[tenant] = expired
+			}
 		}
 		for id, token := range stored.Tokens {
 			if merged.Tokens[id].Revoked.IsZero() {

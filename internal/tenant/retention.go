@@ -158,6 +158,10 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 	if err := model.ValidateTenantID(tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
 	}
+	var confirmedTime time.Time
+	if isConfirmed && r.readConfirmedTime != nil {
+		confirmedTime, _ = r.readConfirmedTime(ctx) // Without it, an unknown expiry counts as later than this change.
+	}
 	err := r.update(ctx, func(t *transaction) error {
 		before := t.registryContent
 		next, err := modify(before.getOverrides(tenant))
@@ -171,6 +175,7 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 			overrides[tenant] = next
 		}
 		if isConfirmed {
+			t.recordShortening(&before, tenant, confirmedTime)
 			return nil
 		}
 		return checkNotShortened(&before, &t.registryContent, []string{tenant})

@@ -25,7 +25,7 @@ when the bucket's clock was a minute behind. One that is too high gives imports 
 arrival in the future, which only a live tail reads.
 
 **Each record is used once.** A second lengthening must not apply the first one's cutoff to the imports between them. Nor may it apply a cutoff that the
-first one missed, as with a damaged manifest or a repair of the settings. So the record has a settings version, and each lengthening raises a minimum.
+first one missed, as with a damaged manifest. So the record has a settings version, and each lengthening raises a minimum.
 
 **What it costs.**
 
@@ -39,3 +39,26 @@ first one missed, as with a damaged manifest or a repair of the settings. So the
 
 **Simulation.** `TestRandomFaultsWithALongerRetention` passed 700 seeds. In 172 a lengthening followed an expiry, and 210 expired entries were stored
 again and stayed hidden. Every entry there has the arrival 0 or near it, so only the exemption keeps an import visible.
+
+## A manifest without a record
+
+**Problem.** An empty list meant both "nothing expired" and "unknown". With a root that was corrupt, missing, rebuilt or of an earlier format, a late
+copy returned. A missing root was not even listed. A repair of the settings read no record, and dropped the stored deletions of intact pages.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse the longer retention | A rebuild does not bring the record back, and the refusal blocks the change that prevents loss |
+| Assume `now - old retention` | Every upgraded tenant's first mistaken shortening would be final. So would the days for which a cluster was down |
+| Record *when* the record was lost, and assume what the retention permitted then | Chosen. For a damaged root, that is the last modification of it or its marker. A later `tenant set` stores the previous retention, so it stays reversible; a later `apply-retention` does not |
+
+A rebuild keeps the record of an intact root. The assumption deletes lines, so it needs the confirmed time (I10). A starting node has none, so it commits
+only the hold, and is unready until it has recorded its file. Without that, a cluster upgraded from `0d9a875` was ready with the old retention for under a second.
+A tenant without root and marker shows only in `tenants/`, whose listing skips to the next tenant after each page.
+
+A repair adds the recorded expiries with their own arrival bound. Raising it, as a lengthening does for streams, would hide the imports that were exempt
+from a lost page's deletion. A repair assumes nothing: a remaining page may be older, with a retention that no longer applied.
+
+**Undecidable.** If the record and the old retention are both lost, or the bucket has nothing of the tenant, a late copy equals an import.
+
+**Simulation.** The check that no expired entry returns now includes damaged manifests. It first failed 2 of 200 seeds, because it counted every entry of a
+damaged manifest as expired.

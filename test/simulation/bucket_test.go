@@ -49,7 +49,9 @@ func (b simulatedBucket) ReadRange(ctx context.Context, key string, offset int64
 }
 
 func (w *world) newObjectStore() objectStore {
-	return objectStore{bucket: simulatedBucket{buckettest.NewMemory(), w}, versions: map[string][][]byte{}}
+	memory := buckettest.NewMemory()
+	memory.Now = func() time.Time { return w.getTime() }
+	return objectStore{bucket: simulatedBucket{memory, w}, versions: map[string][][]byte{}}
 }
 
 // runBucketOperation is the bucket's hook.

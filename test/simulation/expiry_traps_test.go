@@ -63,7 +63,7 @@ func (s *trap) expireWith(compact func(*compactor.Compactor) error) {
 	expiredCount := len(s.entries)
 	s.isDeleted = func(e *entry) bool { return e.index < expiredCount }
 	s.startOnNode(s.b, compact)()
-	s.startOnNode(s.b, func(*compactor.Compactor) error { return s.nodes[s.b].endRetention() })()
+	s.startOnNode(s.b, func(*compactor.Compactor) error { return s.nodes[s.b].endRetention(time.Second) })()
 	manifest, err := s.checkerCatalog.ReadManifest(context.Background(), expiringTenant)
 	s.checkError(err)
 	objects, err := manifest.ListObjects(context.Background(), model.AllTime)
@@ -198,7 +198,7 @@ func TestMissedExpiryCommitInFlightIsRefused(t *testing.T) {
 	s.retention = time.Second
 	waitForExpiry := s.startOnNode(s.b, compactAll)
 	resume := s.pauseBeforeUpload(s.b, "manifests/")
-	s.startOnNode(s.c, func(*compactor.Compactor) error { return s.nodes[s.c].endRetention() })()
+	s.startOnNode(s.c, func(*compactor.Compactor) error { return s.nodes[s.c].endRetention(time.Second) })()
 	resume()
 	waitForExpiry()
 	s.requireVisibleCount(1)

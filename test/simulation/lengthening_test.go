@@ -17,16 +17,21 @@ import (
 
 // endRetention lengthens the retention of expiringTenant through real settings, which have a bucket of their own, and sets
 // world.expiries. Setting world.retention to 0 stands for their hold.
-func (n *node) endRetention() error {
+func (n *node) endRetention(previous time.Duration) error {
 	ctx, w := context.Background(), n.world
 	w.retention = 0
-	store, err := tenant.NewStore(tenant.Config{Bucket: buckettest.NewMemory(), ReadExpiries: n.catalog.ReadExpiries, GetTime: w.getTime})
-	for _, retention := range []time.Duration{time.Hour, 2 * time.Hour} {
+	getChangeTime := func() time.Time { return epoch } // The previous retention has applied since the start.
+	store, err := tenant.NewStore(tenant.Config{
+		Bucket: buckettest.NewMemory(), ReadExpiries: n.catalog.ReadExpiries, GetTime: w.getTime,
+		ReadConfirmedTime: func(context.Context) (time.Time, error) { return getChangeTime(), nil },
+	})
+	for _, retention := range []time.Duration{previous, 2 * time.Hour} {
 		if err == nil {
 			err = store.UpdateOverrides(ctx, expiringTenant, true, func(tenant.Overrides) (tenant.Overrides, error) {
 				return tenant.Overrides{Retention: tenant.Duration(retention)}, nil
 			})
 		}
+		getChangeTime = w.getTime
 	}
 	if err == nil {
 		w.expiries, err = logql.CompileDeletions(store.GetDeletions(expiringTenant, w.getTime))
@@ -75,9 +80,10 @@ func (w *world) addImportedEntry(original *entry) *entry {
 const lengtheningEvent, hiddenCopyEvent = "a longer retention follows an expiry", "an expired entry is stored again, and hidden"
 
 // startLengthening ends a short retention during the faults, and then imports old entries. The other checks show that none of those
-// is hidden. The result checks that no entry has returned that had left the manifest, unless a damaged one may have lost its cutoff.
+// is hidden. The result checks that no entry has returned that had left the manifest.
 func (f *faultInjector) startLengthening() (checkNoReturn func()) {
-	f.retention = f.drawDuration(time.Second, 5*time.Second)
+	shortRetention := f.drawDuration(time.Second, 5*time.Second)
+	f.retention = shortRetention
 	c, startTime := f.newClient(0), f.now+f.drawDuration(faultPeriod/2, faultPeriod*3/4)
 	var removed []*entry
 	var cutoff int64
@@ -93,8 +99,11 @@ func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 			f.startTask(c.process, func() { _ = c.pushEntry(imported) })
 			return
 		}
-		wasDamaged = wasDamaged || f.damagedDocuments[catalog.ManifestKey(expiringTenant)]
-		removed = f.listRemovedEntries()
+		if f.damagedDocuments[catalog.ManifestKey(expiringTenant)] {
+			wasDamaged = true
+		} else {
+			removed = f.listRemovedEntries()
+		}
 		if n := f.nodes[f.drawHost()]; n != nil && n.isServing && f.drawChance(0.2) {
 			n.startStorageJob(func() { _ = compactAll(n.storage) }) // Its errors are those of the injected faults.
 		}
@@ -105,9 +114,12 @@ func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 			n := drawElement(f.random, serving...)
 			lengthener = n
 			f.startTask(n.process, func() {
-				if n.endRetention() == nil && !isLengthened {
+				if n.endRetention(shortRetention) == nil && !isLengthened {
 					isLengthened, earlierCount = true, len(f.entries)
-					wasDamaged = wasDamaged || f.damagedDocuments[catalog.ManifestKey(expiringTenant)]
+					// Without the record of a damaged manifest, all entries that have passed the retention may count as expired.
+					if wasDamaged || f.damagedDocuments[catalog.ManifestKey(expiringTenant)] {
+						cutoff = f.getTime().Add(-shortRetention).UnixNano()
+					}
 				}
 				lengthener = nil
 			})
@@ -119,7 +131,7 @@ func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 		}
 		stored, visible := f.findEarlierEntries(nil), f.findEarlierEntries(f.expiries)
 		for _, e := range removed {
-			if visible[e.index] && isLengthened && !wasDamaged {
+			if visible[e.index] && isLengthened {
 				f.fail("expired entry %d has returned", e.index)
 			} else if stored[e.index] && !visible[e.index] {
 				f.countEvent(hiddenCopyEvent)

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/model"
+)
+
+func TestUnknownExpiryOfAnEarlierRootEndsAtItsConversion(t *testing.T) {
+	writeTime, commitTime := time.Unix(1000, 0), time.Unix(2000, 0)
+	for _, hasCommit := range []bool{false, true} {
+		memory, now := buckettest.NewMemory(), writeTime
+		store := newTestStore(memory, PageLimits{})
+		memory.Now = func() time.Time { return now }
+		store.environment.Now = memory.Now
+		data, err := document.NewCBORCodec[rootVersion3](rootFormat3).Encode(rootVersion3{}, 6)
+		requireNoError(t, err)
+		requireNoError(t, memory.Put(t.Context(), ManifestKey(testTenant), data))
+		if hasCommit {
+			now = commitTime
+			replaceObjects(t, store)
+		}
+		expected := map[string][]model.Expiry{testTenant: {model.NewUnknownExpiry(now.Add(time.Second).UnixMicro())}}
+		for range 2 {
+			now = now.Add(time.Hour)
+			actual, err := store.ReadExpiries(t.Context(), []string{"new"}, func(string) bool { return true })
+			if err != nil || !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("with hasCommit %t, the expiries are %v with the error %v; expected %v", hasCommit, actual, err, expected)
+			}
+		}
+	}
+}
+
+func TestTenantWithoutRootAndMarkerHasAnUnknownExpiry(t *testing.T) {
+	memory := buckettest.NewMemory()
+	replaceObjects(t, newTestStore(memory, PageLimits{}))
+	for _, prefix := range []string{"", markerPrefix} {
+		requireNoError(t, memory.Delete(t.Context(), prefix+ManifestKey(testTenant)))
+	}
+	expected := map[string][]model.Expiry{testTenant: {model.NewUnknownExpiry(model.UnboundedEnd)}}
+	actual, err := newTestStore(memory, PageLimits{}).ReadExpiries(t.Context(), nil, func(string) bool { return true })
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("the expiries are %v with the error %v; expected %v", actual, err, expected)
+	}
+}
