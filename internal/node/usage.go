@@ -5,6 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
@@ -20,9 +24,20 @@ const (
 
 func (s *services) newUsageService() *usage.Service {
 	return usage.New(usage.Config{
-		Store: s.catalog.Store, Cluster: s, GetLimits: s.tenants.GetEffectiveValues, Now: s.clock.Now,
+		Store: s.catalog.Store, Cluster: s, GetLimits: s.tenants.GetEffectiveValues, Now: s.clock.Now, ListLevel0: s.listTenantLevel0,
 		ReadConfirmedTime: s.clock.ConfirmTime, Scheduler: s.scheduler, Memory: s.memory, Logger: s.logger,
 	})
+}
+
+// listTenantLevel0 implements usage.Config.ListLevel0.
+func (s *services) listTenantLevel0(ctx context.Context, tenant string) (objects []quorum.ListedObject, err error) {
+	request := plan.Request{Kind: "usage_listing", Tenant: tenant, ResultClass: memory.LogResult}
+	_, err = s.querier.Coordinator.Run(ctx, request, func(ctx context.Context, running *plan.Query) error {
+		listing, err := running.ListUnpublished(ctx, model.AllTime, nil)
+		objects = listing.Objects
+		return err
+	})
+	return objects, err
 }
 
 // listUsageOwners returns the reachable nodes that may run job, in order.

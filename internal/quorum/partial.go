@@ -65,7 +65,7 @@ func (g *Gaps) Describe() string {
 	}
 	missing := "lines that only those nodes have received, normally from the last second before they failed"
 	if g.hasUnreadPartition {
-		missing = "lines that those partitions took since their last publication, normally within --publish-interval"
+		missing = "lines that those partitions took since their last publication, normally within --publish-interval or --pack-interval"
 	}
 	return fmt.Sprintf("partial answer: no read quorum in partition %s (unavailable nodes: %s); it may lack %s",
 		formatNames(slices.Sorted(maps.Keys(g.partitions))), formatNames(slices.Sorted(maps.Keys(g.nodes))), missing)

@@ -31,6 +31,8 @@ type Notice struct {
 	Covers model.IDSet
 	// Placement is the least placement of the covered records.
 	Placement uint64
+	// PackedAt is when the oldest entries of a pack were first packed, in Unix seconds, or 0. It keeps their age across restarts.
+	PackedAt int64 `cbor:",omitempty"`
 }
 
 type storedNotice struct {

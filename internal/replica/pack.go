@@ -23,11 +23,13 @@ import (
 // packCopyTimeout bounds step 2. The next attempt then publishes the objects instead.
 const packCopyTimeout = 10 * time.Second
 
-// Packer is the part of an Environment that only Policy.PackAge needs.
+// Packer is the part of an Environment that only packs need.
 type Packer interface {
 	// Pack returns no packs if it has committed every tenant.
 	Pack(request PackRequest, done func(packs []model.Level0Object, _ error))
 	ReleasePacked(request PackRequest, packCount int, done func(error))
+	// CommitSections commits the sections that objects list, which may be only some of each. It changes no ledger.
+	CommitSections(objects []model.Level0Object, done func(error))
 }
 
 // PackRequest describes one packing.
@@ -47,28 +49,6 @@ type packing struct {
 	deadline time.Time
 }
 
-// selectPackBatch returns all packs if one is due, so that each tenant needs one commit. Otherwise it returns those that a ring change
-// drains, which may be packed again.
-func (r *Replica) selectPackBatch(now time.Time, requested model.IDSet) (batch []*Notice, mayPack bool) {
-	policy := &r.config.Policy
-	var draining []*Notice
-	sectionCount, isDue := 0, false
-	for _, notice := range r.notices {
-		if id := notice.Object.ID; id.IsPack() && !r.state.isPublished(id) && !now.Before(notice.retryTime) {
-			batch = append(batch, notice.Notice)
-			sectionCount += len(notice.Object.Sections)
-			isDue = isDue || now.Sub(notice.storeTime) >= policy.PackAge || requested.Contains(id)
-			if notice.countedPlacement < r.fence {
-				draining = append(draining, notice.Notice)
-			}
-		}
-	}
-	if isDue || len(batch) >= backlogFactor*maxPublishObjects || sectionCount >= cmp.Or(policy.PublishSections, math.MaxInt) {
-		return batch, false
-	}
-	return draining, true
-}
-
 // canPack reports whether packs of batch would reach all replicas, and could then stay unpublished.
 func (r *Replica) canPack(now time.Time, batch []*Notice, requested model.IDSet) bool {
 	hasFault := func(p *peer) bool { return p.isLost || !p.isConnected(now) || p.summary.Publish.IsFailing }
@@ -82,9 +62,9 @@ func (r *Replica) startPack(now time.Time, batch []*Notice) {
 		Notices: batch, IDs: model.NewPackBlock(r.config.Writer, r.packingCount), IsLeaving: map[string]bool{},
 	}}
 	r.packingCount++
-	placement := uint64(math.MaxUint64)
+	placement, packedAt := uint64(math.MaxUint64), r.correctTime(now).Unix()
 	for _, notice := range batch {
-		placement = min(placement, notice.Placement)
+		placement, packedAt = min(placement, notice.Placement), min(packedAt, cmp.Or(notice.PackedAt, packedAt))
 		for _, section := range notice.Object.Sections {
 			if !r.writePlacement.hasTenant(section.Tenant) {
 				started.request.IsLeaving[section.Tenant] = true
@@ -100,7 +80,7 @@ func (r *Replica) startPack(now time.Time, batch []*Notice) {
 		for _, pack := range packs {
 			started.packIDs.Add(pack.ID)
 			// It covers no record, because it lacks the committed tenants. advancePack sees whether it is stored.
-			r.storeNotice(&Notice{Object: pack, Placement: placement}, func(bool) {})
+			r.storeNotice(&Notice{Object: pack, Placement: placement, PackedAt: packedAt}, func(bool) {})
 		}
 		started.deadline, r.packing = r.environment.Now().Add(packCopyTimeout), started
 		r.advance()

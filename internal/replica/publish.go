@@ -63,10 +63,17 @@ func (r *Replica) advancePublish(now time.Time) {
 		}
 		requested = requested.Union(publish.Requested)
 	}
-	packs, mayPack := r.selectPackBatch(now, requested)
-	switch batch := append(packs, r.selectPublishBatch(now, requested)...); {
-	case len(batch) == 0:
-	case mayPack && r.canPack(now, batch, requested):
+	batch := r.selectPublishBatch(now, requested)
+	if packs := r.advancePackPublication(now, requested, len(batch) > 0); len(packs) > 0 {
+		r.startPublish(&r.publisher, now, append(packs, batch...))
+		return
+	}
+	if len(r.packPublication.ids) == 0 {
+		batch = append(r.selectDrainingPacks(now), batch...)
+	}
+	switch {
+	case len(batch) == 0 || len(r.publisher.attempts) > 0:
+	case r.canPack(now, batch, requested):
 		r.startPack(now, batch)
 	default:
 		r.startPublish(&r.publisher, now, batch)
@@ -113,13 +120,16 @@ func ListNoticeObjects(notices []*Notice) []model.Level0Object {
 	return objects
 }
 
-func (r *Replica) startPublishAttempt(publisher *job, now time.Time, batch []*Notice) *attempt {
-	var noticeIDs model.IDSet
-	for _, notice := range batch {
-		noticeIDs.Add(notice.Object.ID)
+func collectNoticeIDs(notices []*Notice) (ids model.IDSet) {
+	for _, notice := range notices {
+		ids.Add(notice.Object.ID)
 	}
+	return ids
+}
+
+func (r *Replica) startPublishAttempt(publisher *job, now time.Time, batch []*Notice) *attempt {
 	r.isSummaryDue = true
-	return publisher.start(noticeIDs, now.Add(publishTimeout))
+	return publisher.start(collectNoticeIDs(batch), now.Add(publishTimeout))
 }
 
 func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {

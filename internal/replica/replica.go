@@ -24,9 +24,7 @@ type Policy struct {
 	PublishBytes int64
 	// PublishSections, unless it is 0, is the number of sections at which they are published. Each takes memory until then.
 	PublishSections int
-	// PackAge, unless it is 0, lets the smallest tenants wait for that long in shared objects; see pack.go. That saves most of their
-	// PUTs. It is off because it has had no independent fault test on real nodes, and delays expiry and usage by its length.
-	// Set it to 12 hours when the list in journal/decisions/packs.md is done.
+	// PackAge, unless it is 0, lets the smallest tenants wait for that long in shared objects; see pack.go.
 	PackAge time.Duration
 }
 
@@ -50,7 +48,7 @@ type Config struct {
 	// IsBusy, if not nil, reports whether the node has more work than its peers, and should leave flushes to them.
 	IsBusy func() bool
 	Policy Policy
-	// Packer is required by Policy.PackAge.
+	// Packer is required by Policy.PackAge, and to publish the packs of peers.
 	Packer Packer
 }
 
@@ -105,8 +103,9 @@ type Replica struct {
 	// noticeCount and largeNoticeCount count the flushes of small and of large tenants.
 	noticeCount, largeNoticeCount uint64
 	// packing is nil unless one waits for the replicas to store its packs. packingCount counts those that have started.
-	packing      *packing
-	packingCount uint64
+	packing         *packing
+	packingCount    uint64
+	packPublication packPublication
 	// backlogCursor is the storeNumber at which the last batch of selectBacklogBatch started, or 0.
 	backlogCursor uint64
 	// rescanTime is the earliest time of the next scan for old records, or a full batch, of small tenants.

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
+	"ringlog/internal/quorum"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 )
@@ -50,7 +51,7 @@ type BatchResult struct {
 func (s *Service) MeasureTenants(ctx context.Context, tenants []string) (BatchResult, error) {
 	result := BatchResult{Measurements: make([]*Measurement, len(tenants))}
 	err := parallel.Runner{}.RunTasks(len(tenants), maxParallelTenants, func(index int) error {
-		measurement, err := meter{s.config, tenants[index], memory.Compaction, sched.Compaction}.measureTenant(ctx)
+		measurement, err := meter{s.config, tenants[index], memory.Compaction, sched.Compaction}.measureTenant(ctx, false)
 		if err == nil {
 			result.Measurements[index] = &measurement
 		}
@@ -70,11 +71,18 @@ type meter struct {
 	slotClass   sched.Class
 }
 
-func (m meter) measureTenant(ctx context.Context) (measurement Measurement, _ error) {
+// measureTenant needs includesPacks unless the cluster has just published all of them.
+func (m meter) measureTenant(ctx context.Context, includesPacks bool) (measurement Measurement, err error) {
 	for attempt := 1; ; attempt++ {
+		var level0 []quorum.ListedObject
+		if includesPacks && m.ListLevel0 != nil {
+			if level0, err = m.ListLevel0(ctx, m.tenant); err != nil {
+				return measurement, err
+			}
+		}
 		manifest, err := m.Store.ReadManifest(ctx, m.tenant)
 		if err == nil {
-			measurement, err = m.measureManifest(ctx, manifest)
+			measurement, err = m.measureManifest(ctx, manifest, level0)
 		}
 		if err == nil {
 			return measurement, nil
@@ -86,22 +94,30 @@ func (m meter) measureTenant(ctx context.Context) (measurement Measurement, _ er
 }
 
 // measureManifest subtracts from the manifest's counter the duplicates that no merge has removed yet. Checked objects share
-// no entry, so each duplicate is in an unchecked one.
-func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest) (Measurement, error) {
+// no entry, so each duplicate is in an unchecked one. It adds the packs among level0, which was listed before manifest was read.
+func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, level0 []quorum.ListedObject) (Measurement, error) {
 	counter := manifest.GetIngestionCounter()
 	measurement := Measurement{TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion}
-	var unchecked []catalog.Object
+	var unchecked []objectGroup
+	for _, object := range level0 {
+		if object.ID.IsPack() && !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
+			measurement.TotalBytes += object.Section.RawBytes
+			measurement.StoredBytes += object.Section.Length
+			input := merge.Input{{Key: catalog.Level0Key(object.Partition, object.ID), Summary: object.Section}}
+			unchecked = append(unchecked, objectGroup{packs: []merge.Input{input}, timeRange: object.Section.TimeRange, rawBytes: object.Section.RawBytes})
+		}
+	}
 	for object, err := range manifest.ScanObjects(ctx, catalog.Filter{TimeRange: model.AllTime}) {
 		if err != nil {
 			return Measurement{}, err
 		}
 		measurement.StoredBytes += object.Size
 		if !object.IsChecked && !object.IsJoined && len(unchecked) < maxObjectCount {
-			unchecked = append(unchecked, object)
+			unchecked = append(unchecked, objectGroup{objects: []catalog.Object{object}, timeRange: object.Section.TimeRange, rawBytes: object.Section.RawBytes})
 		}
 	}
 	var decodedBytes int64
-	for _, group := range groupOverlappingObjects(unchecked) {
+	for _, group := range joinOverlappingGroups(unchecked) {
 		if decodedBytes+group.rawBytes > maxDecodedBytes {
 			continue
 		}
@@ -110,7 +126,7 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest) 
 			return Measurement{}, err
 		}
 		checked = slices.DeleteFunc(checked, func(object catalog.Object) bool { return !object.IsChecked })
-		inputs := merge.NewInputs(merge.GroupSortedRuns(group.objects))
+		inputs := append(merge.NewInputs(merge.GroupSortedRuns(group.objects)), group.packs...)
 		if len(inputs)+len(checked) == 1 {
 			continue
 		}
@@ -127,20 +143,21 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest) 
 // objectGroup holds objects whose time ranges overlap. Copies have one timestamp, so no two groups share an entry.
 type objectGroup struct {
 	objects   []catalog.Object
+	packs     []merge.Input
 	timeRange model.TimeRange
 	rawBytes  int64
 }
 
-func groupOverlappingObjects(objects []catalog.Object) (groups []objectGroup) {
-	slices.SortFunc(objects, func(a, b catalog.Object) int { return cmp.Compare(a.Section.TimeRange.Min, b.Section.TimeRange.Min) })
-	for _, object := range objects {
-		if len(groups) == 0 || !groups[len(groups)-1].timeRange.Overlaps(object.Section.TimeRange) {
+func joinOverlappingGroups(parts []objectGroup) (groups []objectGroup) {
+	slices.SortFunc(parts, func(a, b objectGroup) int { return cmp.Compare(a.timeRange.Min, b.timeRange.Min) })
+	for _, part := range parts {
+		if len(groups) == 0 || !groups[len(groups)-1].timeRange.Overlaps(part.timeRange) {
 			groups = append(groups, objectGroup{timeRange: model.EmptyTimeRange})
 		}
 		group := &groups[len(groups)-1]
-		group.objects = append(group.objects, object)
-		group.timeRange = group.timeRange.Union(object.Section.TimeRange)
-		group.rawBytes += object.Section.RawBytes
+		group.objects, group.packs = append(group.objects, part.objects...), append(group.packs, part.packs...)
+		group.timeRange = group.timeRange.Union(part.timeRange)
+		group.rawBytes += part.rawBytes
 	}
 	return groups
 }

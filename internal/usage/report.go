@@ -106,7 +106,7 @@ func (s *Service) readAccounts(ctx context.Context, day time.Time, tenant string
 
 // refreshAccount is a sample of one tenant that publishes and writes nothing, so a tenant's request may cause it.
 func (s *Service) refreshAccount(ctx context.Context, day time.Time, current *account) error {
-	measurement, err := meter{s.config, current.Tenant, memory.Aggregate, sched.Scan}.measureTenant(ctx)
+	measurement, err := meter{s.config, current.Tenant, memory.Aggregate, sched.Scan}.measureTenant(ctx, true)
 	if err != nil {
 		return err
 	}

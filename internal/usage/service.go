@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/sched"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
@@ -44,10 +45,12 @@ type Cluster interface {
 
 // Config configures a Service.
 type Config struct {
-	Store     *catalog.Store
-	Cluster   Cluster
-	GetLimits func(tenant string) tenant.Overrides
-	Now       func() time.Time
+	Store   *catalog.Store
+	Cluster Cluster
+	// ListLevel0, if not nil, returns the tenant's unpublished level-0 objects.
+	ListLevel0 func(ctx context.Context, tenant string) ([]quorum.ListedObject, error)
+	GetLimits  func(tenant string) tenant.Overrides
+	Now        func() time.Time
 	// ReadConfirmedTime decides that a day has ended, so that one fast clock cannot end it early.
 	ReadConfirmedTime func(context.Context) (time.Time, error)
 	Scheduler         *sched.Scheduler

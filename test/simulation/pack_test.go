@@ -18,6 +18,7 @@ const (
 	// packedTenantBytes is the size of 5 entries.
 	packedTenantBytes = 20
 	packEvent         = "packs replace level-0 objects"
+	tenantRangeEvent  = "a range of the tenants of packs is committed"
 	repackEvent       = "a ring change packs a pack again"
 )
 
@@ -36,6 +37,11 @@ func (r *nodeReplica) ReleasePacked(request replica.PackRequest, packCount int, 
 	})
 }
 
+func (r *nodeReplica) CommitSections(objects []model.Level0Object, done func(error)) {
+	r.node.world.countEvent(tenantRangeEvent)
+	r.node.startStorageJob(func() { done(r.node.storage.CommitSections(context.Background(), objects)) })
+}
+
 // recoverWithPacks is runPublication with all checks of the product. Their requests would change the runs of the regression seeds.
 func (t *term) recoverWithPacks(ctx context.Context, publication controller.Publication) error {
 	if publication.Partition == controller.AllPartitions {
@@ -46,7 +52,7 @@ func (t *term) recoverWithPacks(ctx context.Context, publication controller.Publ
 
 func TestRandomFaultsWithPacks(t *testing.T) {
 	t.Parallel()
-	packingCount, repackingCount := 0, 0
+	counts := map[string]int{packEvent: 0, repackEvent: 0, tenantRangeEvent: 0}
 	for index := range max(*seedCount/10, 2) {
 		seed := *firstSeed + index
 		var workloads []func(*faultInjector) func()
@@ -57,13 +63,18 @@ func TestRandomFaultsWithPacks(t *testing.T) {
 			// Most objects must be packed before another node adopts them.
 			w.policy.FlushAge, w.policy.PublishAge = w.drawDuration(time.Second, 4*time.Second), w.drawDuration(time.Millisecond, 2*time.Second)
 			w.policy.PackAge = w.drawDuration(time.Second, 25*time.Second)
+			if seed%3 == 0 {
+				w.policy.PublishBytes = 256 // Each tenant of the packs is then a range.
+			}
 		}, workloads...)
-		packingCount, repackingCount = packingCount+w.eventCounts[packEvent], repackingCount+w.eventCounts[repackEvent]
+		for event := range counts {
+			counts[event] += w.eventCounts[event]
+		}
 		if w.violation != nil {
 			t.Errorf("seed %d: %v", seed, w.violation)
 		}
 	}
-	if t.Logf("%d times: %s; %d times: %s", packingCount, packEvent, repackingCount, repackEvent); packingCount == 0 {
+	if t.Log(counts); counts[packEvent] == 0 {
 		t.Errorf("in no seed %s", packEvent)
 	}
 }
@@ -169,4 +180,17 @@ func TestPackOutlastsTheLossOfAllDisks(t *testing.T) {
 	}
 	s.runQuery()
 	s.require("no tenant object is stored", len(s.listKeys("tenants/")) == 0)
+}
+
+func TestPackKeepsItsAgeAcrossRestarts(t *testing.T) {
+	s := newPackTrap(t)
+	s.waitForPacking()
+	s.runFor(time.Minute)
+	s.policy.PackAge = 80 * time.Second
+	for _, host := range []int{s.a, s.b, s.c} {
+		s.restartOn(host, s.getDisk(host))
+	}
+	s.runFor(40 * time.Second)
+	s.require("the pack is published", len(s.getReplica(s.a).GetNoticeIDs()) == 0)
+	s.checkPublished()
 }

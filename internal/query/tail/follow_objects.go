@@ -177,6 +177,10 @@ func (f *Follower) readLevel0Object(ctx context.Context, key string, mayVisit bo
 		return math.MaxInt64, nil
 	}
 	filter := f.getFilter()
+	if object.ID.IsPack() {
+		// A pack repeats flushes of any age, including those that precede the Follower.
+		filter.First = max(filter.First, progress.completeArrival)
+	}
 	pushes, err := f.querier.Logs.SummarizePushes(ctx, f.request, filter, source)
 	if err != nil {
 		return math.MaxInt64, err

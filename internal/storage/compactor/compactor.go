@@ -31,6 +31,9 @@ import (
 const (
 	// DefaultCompactionInterval is the mean time between passes over a node's tenants.
 	DefaultCompactionInterval = 30 * time.Minute
+	// DefaultPackInterval exceeds half a day even after its staggering, so that packs are published only once between the daily
+	// samples of the usage, which publish them too.
+	DefaultPackInterval = 13 * time.Hour
 	// DefaultDeletionDelay is how long an obsolete object stays readable for the queries that planned with it.
 	DefaultDeletionDelay = 10 * time.Minute
 	// minMemoryBytes is the smallest total for which jobs are sized.
@@ -66,7 +69,7 @@ type Config struct {
 	IsOwner func(job string) bool
 	// CompactionInterval is the unit of all maintenance timers. It and DeletionDelay take their defaults if they are 0.
 	CompactionInterval, DeletionDelay time.Duration
-	// PublishInterval and PackInterval are the ages at which replicas publish a flush and a pack. Adoption waits at least twice as long.
+	// PublishInterval and PackInterval are the ages at which replicas publish a flush and a pack. Adoption waits longer.
 	PublishInterval, PackInterval time.Duration
 	// RoundInterval is the time between a large tenant's rounds. The default is 10 s, or a shorter PublishInterval.
 	RoundInterval time.Duration

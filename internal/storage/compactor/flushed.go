@@ -12,14 +12,15 @@ import (
 // tenant. notices holds the objects that replicas have flushed, so that it can fail for one that is missing.
 func (c *Compactor) PublishFlushed(ctx context.Context, notices catalog.Level0Set) error {
 	publishErr := c.PublishAll(ctx)
+	// Only the packs that are required by now can have entries of the earlier objects.
+	missing, err := c.store.ListMissingLevel0(ctx)
+	if publishErr == nil {
+		publishErr = c.PublishRequiredPacks(ctx)
+	}
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, publishErr != nil)
 	}
-	if err := errors.Join(publishErr, c.PublishDeferred(ctx)); err != nil {
-		return err
-	}
-	missing, err := c.store.ListMissingLevel0(ctx)
-	if err != nil {
+	if err := errors.Join(publishErr, c.PublishDeferred(ctx), err); err != nil {
 		return err
 	}
 	for _, expected := range []catalog.Level0Set{notices, missing} {

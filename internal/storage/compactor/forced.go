@@ -71,15 +71,15 @@ func (c *Compactor) compactOnOwners(ctx context.Context, task Task) error {
 	return c.RunTask(ctx, task)
 }
 
-// publishAndCheckNotices is PublishAll, which finds only stored objects, and then fails if a replica has the notice of a missing one.
+// publishAndCheckNotices is PublishAllWithPacks, which finds only stored objects, and then fails if a replica has the notice of a missing one.
 func (c *Compactor) publishAndCheckNotices(ctx context.Context) error {
 	if c.config.ListNotices == nil {
-		return c.PublishAll(ctx)
+		return c.PublishAllWithPacks(ctx)
 	}
 	listContext, cancel := context.WithTimeout(ctx, noticeTimeout)
 	defer cancel()
 	notices, err := c.config.ListNotices(listContext)
-	if err := errors.Join(err, c.PublishAll(ctx)); err != nil {
+	if err := errors.Join(err, c.PublishAllWithPacks(ctx)); err != nil {
 		return err
 	}
 	sources := catalog.Level0Set(notices).ListSources()

@@ -117,7 +117,8 @@ func (c *Compactor) adoptOrphans(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("confirm the time for adoption: %w", err)
 	}
-	return c.AdoptLevel0(ctx, now.Add(-max(adoptionAge*c.config.CompactionInterval, 2*c.config.PublishInterval, 2*c.config.PackInterval)))
+	cutoff := now.Add(-max(adoptionAge*c.config.CompactionInterval, 2*c.config.PublishInterval))
+	return c.AdoptLevel0(ctx, cutoff, cutoff.Add(-c.config.PackInterval))
 }
 
 // CollectGarbage runs one garbage collection of the tenants that this node owns.

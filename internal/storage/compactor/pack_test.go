@@ -1,6 +1,8 @@
 package compactor
 
 import (
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -57,6 +59,83 @@ func TestMissingPackIsNamedWithoutAReplica(t *testing.T) {
 		requireErrorNaming(t, f.flusher.PublishFlushed(t.Context(), nil), key)
 		if report := f.verifyBucket(); report.ProblemCount != 1 {
 			t.Errorf("report is %+v, expected the missing pack", report)
+		}
+	})
+}
+
+// A packing releases and deletes the flushes just after an operation has listed them.
+func TestOperationsFindThePacksOfAnOverlappingPacking(t *testing.T) {
+	requirePublication := func(f *fixture, err error) {
+		requireNoError(f.t, err)
+		f.requireEntries(1)
+	}
+	for name, runOperation := range map[string]func(context.Context, *fixture){
+		"backup":     func(ctx context.Context, f *fixture) { requirePublication(f, f.flusher.PublishFlushed(ctx, nil)) },
+		"compaction": func(ctx context.Context, f *fixture) { requirePublication(f, f.flusher.CompactAll(ctx, 0)) },
+		"ring":       func(ctx context.Context, f *fixture) { requirePublication(f, f.flusher.RecoverLevel0(ctx)) },
+		"partition":  func(ctx context.Context, f *fixture) { requirePublication(f, f.flusher.RecoverPartition(ctx, 1, nil)) },
+		"verification": func(_ context.Context, f *fixture) {
+			if report := f.verifyBucket(); report.ProblemCount != 0 || report.DistinctEntries != 2*3*6 {
+				f.t.Errorf("report is %+v, expected 36 entries and no problem", report)
+			}
+		},
+		"erasure": func(ctx context.Context, f *fixture) {
+			deletions := map[string]model.Deletions{"tenant-0": {{Query: `{pod=~".+"}`, TimeRange: model.AllTime}}}
+			failures, err := f.flusher.EraseLevel0(ctx, deletions)
+			if keys := f.listKeys("level0/"); err != nil || len(failures)+len(keys) > 0 {
+				f.t.Errorf("the erasure left %v, with the errors %v and %v; expected none", keys, failures, err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				objects := f.flushTenants(2, 3)
+				f.interceptOnce(bucket.OperationList, "level0/", func(apply func() error) error {
+					defer f.packAndDelete(objects)
+					return apply()
+				})
+				runOperation(t.Context(), f)
+			})
+		})
+	}
+}
+
+func (f *fixture) packAndDelete(objects []model.Level0Object) {
+	f.packObjects(f.newCompactor(), objects, nil)
+	for _, object := range objects {
+		requireNoError(f.t, f.bucket.Delete(f.t.Context(), catalog.Level0Key(object.Partition, object.ID)))
+	}
+}
+
+func TestPublicationOfRequiredPacksFollowsARepacking(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		packs := f.packObjects(f.flusher, f.flushTenants(2, 3), nil)
+		f.interceptOnce(bucket.OperationList, "level0/", func(apply func() error) error {
+			defer f.packObjects(f.newCompactor(), packs, nil)
+			return apply()
+		})
+		requireNoError(t, f.flusher.PublishRequiredPacks(t.Context()))
+		f.requireEntries(1)
+	})
+}
+
+func TestRebuiltLedgerStillRequiresItsPacks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := catalog.Level0Key(1, f.packObjects(f.flusher, f.flushTenants(2, 3), nil)[0].ID)
+		requireNoError(t, errors.Join(f.bucket.Delete(t.Context(), "ledgers/1"), f.bucket.Delete(t.Context(), "versions/ledgers/1")))
+		requireNoError(t, f.flusher.Rebuild(t.Context(), "ledgers/1"))
+		requireNoError(t, f.bucket.Delete(t.Context(), key))
+		requireErrorNaming(t, f.flusher.RecoverPartition(t.Context(), 1, nil), key)
+	})
+}
+
+func TestFailedPackingLeavesNoPack(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := replica.PackRequest{IDs: model.NewPackBlock(f.writer, 0), Notices: []*replica.Notice{{Object: f.flushTenants(1, 3)[0]}}}
+		f.interceptOnce(bucket.OperationPut, "level0/", func(apply func() error) error { return errors.Join(apply(), bucket.ErrThrottled) })
+		_, err := f.flusher.Pack(t.Context(), request)
+		if keys := f.listKeys("level0/"); err == nil || len(keys) != 1 {
+			t.Errorf("the packing left %v with the error %v, expected only the flush and an error", keys, err)
 		}
 	})
 }

@@ -48,7 +48,7 @@ func (c *Compactor) EraseLevel0(ctx context.Context, deletions map[string]model.
 	if failures, err = c.newPurger().CheckLevel0(ctx, deletions); err == nil && len(failures) == 0 {
 		return nil, nil
 	}
-	cause := c.PublishAll(ctx)
+	cause := c.PublishAllWithPacks(ctx)
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, true)
 	}

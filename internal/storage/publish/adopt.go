@@ -17,12 +17,17 @@ import (
 const (
 	// maxAdoptedSections bounds the footers in memory, at about 400 bytes for each section.
 	maxAdoptedSections = 1 << 15
+	// Each cut within the packs of a partition costs a commit for every tenant. A batch may therefore have a further section of a pack
+	// for each mergeBytesPerPackSection of Budget.MergeBytes, which is about as many as a replica collects.
+	mergeBytesPerPackSection = 1 << 10
 )
 
 // PublishAll publishes every level-0 object in the bucket from its footer. Before a forced compaction it is cheaper
 // than publishing each partition, because a tenant's sections of all partitions meet in one merge, which usually gives
 // the final form. It deletes nothing before the configured delay.
-func (p *Publisher) PublishAll(ctx context.Context) error { return p.AdoptLevel0(ctx, time.Time{}) }
+func (p *Publisher) PublishAll(ctx context.Context) error {
+	return p.AdoptLevel0(ctx, time.Time{}, time.Time{})
+}
 
 // DeletePublishedLevel0 deletes, after deletionDelay, every stored level-0 object that a ledger lists, except those with a
 // missing or corrupt deferred section, which it repairs if it can.
@@ -92,34 +97,42 @@ func (p *Publisher) deleteSelectedLevel0(ctx context.Context, deletionDelay time
 	return failures.Err()
 }
 
-// AdoptLevel0 publishes the unpublished level-0 objects that were stored up to cutoff. With the zero time, for
-// a forced compaction, it consults no clock and writes the final form where it can.
-func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff time.Time) error {
+// AdoptLevel0 publishes the unpublished level-0 objects that were stored up to cutoff, or up to packCutoff for packs. With the zero
+// time, for a forced compaction, it consults no clock and writes the final form where it can.
+func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff, packCutoff time.Time) error {
 	isForced := cutoff.IsZero()
 	var failures parallel.ErrorSummary
 	var batch []model.Level0Object
-	var sectionCount int
+	var sectionCount, packSectionCount, flushCount int
 	publishBatch := func(isLast bool) {
 		err := p.publishAndRecord(ctx, batch, isForced, isForced && isLast)
 		if err == nil {
 			p.config.AdoptionCounter.Add(float64(len(batch)))
 		}
 		failures.Add(err)
-		batch, sectionCount = nil, 0
+		batch, sectionCount, packSectionCount, flushCount = nil, 0, 0, 0
 	}
 	failures.Add(p.store.VisitLevel0(ctx, func(_, unpublished []catalog.Level0Info) error {
 		orphans := slices.DeleteFunc(unpublished, func(info catalog.Level0Info) bool {
-			return !isForced && info.Modified.After(cutoff)
+			return !isForced && (info.Modified.After(cutoff) || info.ID.IsPack() && info.Modified.After(packCutoff))
 		})
 		for chunk := range slices.Chunk(orphans, merge.MaxParallelReads) {
 			objects, err := p.readLevel0Objects(ctx, chunk)
 			failures.Add(err)
 			for _, object := range objects {
 				batch, sectionCount = append(batch, object), sectionCount+len(object.Sections)
+				if object.ID.IsPack() {
+					packSectionCount = min(packSectionCount+len(object.Sections), int(p.budget.MergeBytes/mergeBytesPerPackSection))
+				} else {
+					flushCount++
+				}
 			}
-			if sectionCount >= maxAdoptedSections || len(batch) >= merge.MaxInputs {
+			if sectionCount-packSectionCount >= maxAdoptedSections || flushCount >= merge.MaxInputs {
 				publishBatch(false)
 			}
+		}
+		if sectionCount >= maxAdoptedSections {
+			publishBatch(false)
 		}
 		return nil
 	}))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
@@ -34,42 +35,61 @@ func (p *Publisher) Pack(ctx context.Context, request replica.PackRequest) ([]mo
 		return nil, err
 	}
 	plans := planPacks(packed, p.budget.PackBytes)
+	if len(plans) == 0 {
+		return nil, nil
+	}
 	if len(plans) >= model.PackBlockSize {
 		return nil, fmt.Errorf("a packing needs %d packs, and the limit is %d", len(plans), model.PackBlockSize-1)
 	}
-	packs, source := make([]model.Level0Object, len(plans)), catalog.Source{Partition: objects[0].Partition}
+	packs := make([]model.Level0Object, len(plans))
 	for index, groups := range plans {
-		id := model.ID{Writer: request.IDs.Writer, Sequence: request.IDs.From + uint64(index)}
-		sections, err := pass.uploadPack(ctx, catalog.Level0Key(source.Partition, id), groups)
-		if err != nil {
-			return nil, err
+		pack := &packs[index]
+		pack.Partition, pack.ID = objects[0].Partition, model.ID{Writer: request.IDs.Writer, Sequence: request.IDs.From + uint64(index)}
+		if pack.Sections, err = pass.uploadPack(ctx, catalog.Level0Key(pack.Partition, pack.ID), groups); err != nil {
+			return nil, errors.Join(err, p.discardPacks(ctx, packs[:index+1]))
 		}
-		packs[index] = model.Level0Object{Partition: source.Partition, ID: id, Sections: sections}
-		source.IDs.Add(id)
 	}
 	// After a pause, the packs may have entries that were published, and have since expired or been erased.
-	if _, published, err := pass.divideByLedgers(ctx, objects); err != nil {
-		return nil, err
-	} else if len(published) > 0 {
-		return nil, errors.Join(errPublishedDuringPacking, pass.finishSource(ctx, source))
+	_, published, err := pass.divideByLedgers(ctx, objects)
+	if err != nil || len(published) > 0 {
+		return nil, errors.Join(cmp.Or(err, errPublishedDuringPacking), p.discardPacks(ctx, packs))
 	}
 	return packs, nil
 }
 
-// ReleasePacked records the objects of request as published. Every replica must have the notices of the packCount results of Pack.
-func (p *Publisher) ReleasePacked(ctx context.Context, request replica.PackRequest, packCount int) error {
-	partition, unusedIDs := request.Notices[0].Object.Partition, request.IDs
-	unusedIDs.From += uint64(packCount)
-	ledgerIDs := model.IDSet{unusedIDs}
-	var keys []string
-	for _, notice := range request.Notices {
-		ledgerIDs.Add(notice.Object.ID)
-		keys = append(keys, catalog.Level0Key(partition, notice.Object.ID))
-	}
-	if err := p.store.MarkPublished(ctx, partition, ledgerIDs); err != nil {
+// discardPacks deletes packs that replace nothing. The ledger lists them, so an upload that applies later is deleted too.
+func (p *Publisher) discardPacks(ctx context.Context, packs []model.Level0Object) error {
+	return p.releaseObjects(ctx, packs, nil, 0)
+}
+
+// CommitSections commits the sections that objects list. It changes no ledger.
+func (p *Publisher) CommitSections(ctx context.Context, objects []model.Level0Object) error {
+	pass := publication{Publisher: p, failed: catalog.Level0Set{}}
+	objects, _, err := pass.divideByLedgers(ctx, objects)
+	if err != nil {
 		return err
 	}
-	return p.config.Collector.DeleteAfter(ctx, keys, p.config.DeletionDelay)
+	return cmp.Or(pass.publishGroups(ctx, groupTenants(objects, p.budget.GroupBytes)), pass.failures.Err())
+}
+
+// ReleasePacked records the objects of request as published. Every replica must have the notices of the packCount results of Pack.
+func (p *Publisher) ReleasePacked(ctx context.Context, request replica.PackRequest, packCount int) error {
+	unusedIDs := request.IDs
+	unusedIDs.From += uint64(packCount)
+	return p.releaseObjects(ctx, replica.ListNoticeObjects(request.Notices), model.IDSet{unusedIDs}, p.config.DeletionDelay)
+}
+
+// releaseObjects adds objects, which have one partition, and ledgerIDs to the ledger, and deletes objects after deletionDelay.
+func (p *Publisher) releaseObjects(ctx context.Context, objects []model.Level0Object, ledgerIDs model.IDSet, deletionDelay time.Duration) error {
+	var keys []string
+	for _, object := range objects {
+		ledgerIDs.Add(object.ID)
+		keys = append(keys, catalog.Level0Key(object.Partition, object.ID))
+	}
+	if err := p.store.MarkPublished(ctx, objects[0].Partition, ledgerIDs); err != nil {
+		return err
+	}
+	return p.config.Collector.DeleteAfter(ctx, keys, deletionDelay)
 }
 
 func newInputs(sections []*level0Section) (inputs []merge.Input) {

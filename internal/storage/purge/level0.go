@@ -37,11 +37,41 @@ func (p *Purger) CheckLevel0(ctx context.Context, deletionsByTenant map[string]m
 		}
 		return p.ignorePublished(ctx, info, err)
 	}
-	err = p.Store.VisitLevel0(ctx, func(published, unpublished []catalog.Level0Info) error {
-		stored := slices.Concat(published, unpublished)
+	err = p.visitLevel0AndNewPacks(ctx, func(stored []catalog.Level0Info) error {
 		return p.Store.Environment().RunTasks(len(stored), merge.MaxParallelReads, func(index int) error { return checkObject(stored[index]) })
 	})
 	return failures, err
+}
+
+// visitLevel0AndNewPacks passes each stored level-0 object to visit once. A listing can miss both a pack and the objects that it
+// replaces, and visit can find those deleted. It therefore lists again while a ledger requires a pack that it has not looked for.
+func (p *Purger) visitLevel0AndNewPacks(ctx context.Context, visit func([]catalog.Level0Info) error) error {
+	const maxListingCount = 16
+	// A pack of previouslyRequired that the next listing lacks is missing, so it has no deleted entry.
+	known, previouslyRequired := catalog.Level0Set{}, catalog.Level0Set{}
+	for listingIndex := range maxListingCount {
+		if err := p.Store.VisitLevel0(ctx, func(published, unpublished []catalog.Level0Info) error {
+			stored := slices.DeleteFunc(slices.Concat(published, unpublished), func(info catalog.Level0Info) bool {
+				return listingIndex > 0 && (!info.ID.IsPack() || known[info.Partition].Contains(info.ID))
+			})
+			for _, info := range stored {
+				known.AddID(info.Partition, info.ID)
+			}
+			return visit(stored)
+		}); err != nil {
+			return err
+		}
+		required, err := p.Store.ListRequiredPacks(ctx)
+		// The second listing finds a pack that is published already, and awaits its deletion.
+		isComplete := listingIndex > 0
+		for partition, ids := range required {
+			isComplete = isComplete && len(ids.Subtract(known[partition]).Subtract(previouslyRequired[partition])) == 0
+		}
+		if previouslyRequired = required; isComplete || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("new packs appeared during each of %d listings of the level-0 objects", maxListingCount)
 }
 
 func (p *Purger) checkSection(ctx context.Context, info catalog.Level0Info, section model.Section, exclusions block.Exclusions) error {

@@ -55,13 +55,29 @@ func (r *Repairer) restorePublications(ctx context.Context, partition model.Part
 	return r.store.MarkPublished(ctx, partition, unlisted[partition])
 }
 
+// recordMissingObjects also names every unpublished pack, because the rebuilt ledger may no longer require it.
 func (r *Repairer) recordMissingObjects(ctx context.Context, partition model.PartitionID) error {
-	if r.config.ListNotices == nil {
-		return nil
+	var notices catalog.Level0Set
+	stored, err := r.store.ListUnpublished(ctx, partition)
+	if err == nil && r.config.ListNotices != nil {
+		notices, err = r.config.ListNotices(ctx)
 	}
-	notices, err := r.config.ListNotices(ctx)
 	if err != nil {
 		return err
 	}
-	return r.config.Publisher.RecordMissing(ctx, catalog.Level0Set{partition: notices[partition]})
+	var packs model.IDSet
+	for id := range notices[partition].All() {
+		if id.IsPack() {
+			packs.Add(id)
+		}
+	}
+	for _, info := range stored {
+		if info.ID.IsPack() {
+			packs.Add(info.ID)
+		}
+	}
+	if len(packs) > 0 {
+		err = r.store.RecordMissingLevel0(ctx, partition, packs)
+	}
+	return errors.Join(err, r.config.Publisher.RecordMissing(ctx, catalog.Level0Set{partition: notices[partition]}))
 }

@@ -19,7 +19,7 @@ const maxRecoveryObjects = 512
 // RecoverLevel0 is PublishAll for the recovery of a rebuilt ring, during which no tenant is served. It defers the sections
 // of a corrupt object, so that only the tenant of a corrupt section waits for an operator.
 func (r *Repairer) RecoverLevel0(ctx context.Context) error {
-	err := r.publishOrDefer(ctx, r.config.Publisher.PublishAll, func(visit func([]catalog.Level0Info) error) error {
+	err := r.publishOrDefer(ctx, r.config.Publisher.PublishAllWithPacks, func(visit func([]catalog.Level0Info) error) error {
 		return r.store.VisitLevel0(ctx, func(_, unpublished []catalog.Level0Info) error { return visit(unpublished) })
 	})
 	if err != nil {
@@ -40,12 +40,17 @@ func (r *Repairer) RecoverPartition(ctx context.Context, partition model.Partiti
 	} else if isRepaired {
 		r.config.Logger.Warn("a damaged ledger was rebuilt from its version marker", "partition", partition)
 	}
+	// Packs can be many gigabytes, and this shares them among the nodes. publishObjects repeats what fails.
+	_ = r.config.Publisher.PublishPartitionPacks(ctx, partition)
 	publishObjects := func(ctx context.Context) error {
 		objects, err := r.config.Publisher.ListUnpublished(ctx, partition)
+		if err == nil {
+			err = r.publishInBatches(ctx, objects)
+		}
 		if err != nil {
 			return err
 		}
-		return r.publishInBatches(ctx, objects)
+		return r.config.Publisher.PublishPartitionPacks(ctx, partition)
 	}
 	err := r.publishOrDefer(ctx, publishObjects, func(visit func([]catalog.Level0Info) error) error {
 		unpublished, err := r.store.ListUnpublished(ctx, partition)

@@ -42,24 +42,15 @@ func (s *tenantSnapshot) listKeys() map[string]bool {
 
 // verifyLevel0 reads the footers of the unpublished level-0 objects. Their entries are verified with their tenants.
 func (v *verifier) verifyLevel0(ctx context.Context, expected map[model.PartitionID]model.IDSet) error {
-	found := catalog.Level0Set{}
 	if err := v.store.VisitLevel0(ctx, func(published, unpublished []catalog.Level0Info) error {
 		for _, info := range published {
 			v.report.addUnreferenced(info.ObjectInfo)
 		}
 		for _, info := range unpublished {
-			found.AddID(info.Partition, info.ID)
-			sections, err := readFooterCopies(bucket.WithRepeatedReads(ctx), v.store, info.ObjectInfo)
-			if err != nil {
-				v.reportUnlessPublished(ctx, info.Partition, info.ID, err)
-				continue
-			}
-			v.report.Level0ObjectCount++
-			v.report.ObjectCount++
-			v.report.StoredBytes += info.Size
-			for _, section := range sections {
-				v.level0Sections[section.Tenant] = append(v.level0Sections[section.Tenant],
-					level0Section{merge.Section{Key: info.Key, Summary: section}, info.Partition, info.ID})
+			if v.indexObject(ctx, info) {
+				v.report.Level0ObjectCount++
+				v.report.ObjectCount++
+				v.report.StoredBytes += info.Size
 			}
 		}
 		return nil
@@ -67,11 +58,16 @@ func (v *verifier) verifyLevel0(ctx context.Context, expected map[model.Partitio
 		return err
 	}
 	for _, partition := range slices.Sorted(maps.Keys(expected)) {
-		for id := range expected[partition].Subtract(found[partition]).All() {
+		for id := range v.level0.selectUnknown(partition, expected[partition]).All() {
+			v.level0.addObject(partition, id, nil)
 			v.reportUnlessPublished(ctx, partition, id, fmt.Errorf("object %s: %w", catalog.Level0Key(partition, id), bucket.ErrNotFound))
 		}
 	}
-	return nil
+	required, err := v.store.ListRequiredPacks(ctx)
+	for _, source := range required.ListSources() {
+		err = errors.Join(err, v.indexNewPacks(ctx, source.Partition, source.IDs))
+	}
+	return err
 }
 
 func (v *verifier) reportUnlessPublished(ctx context.Context, partition model.PartitionID, id model.ID, problem error) {
@@ -83,8 +79,13 @@ func (v *verifier) reportUnlessPublished(ctx context.Context, partition model.Pa
 // readSnapshot reads the ledgers before the manifest, which therefore covers every object that they list.
 func (v *verifier) readSnapshot(ctx context.Context, tenant string) (snapshot tenantSnapshot, err error) {
 	ledgers := catalog.Level0Set{}
-	for _, stored := range v.level0Sections[tenant] {
+	for _, stored := range v.level0.getSections(tenant) {
 		if err := ledgers.LoadLedger(ctx, v.store, stored.partition); err != nil {
+			return snapshot, err
+		}
+	}
+	for _, ledger := range ledgers.ListSources() {
+		if err := v.indexNewPacks(ctx, ledger.Partition, model.ListRequiredPacks(ledger.IDs)); err != nil {
 			return snapshot, err
 		}
 	}
@@ -94,7 +95,7 @@ func (v *verifier) readSnapshot(ctx context.Context, tenant string) (snapshot te
 			return err
 		}
 		snapshot = tenantSnapshot{incompleteness: manifest.CheckCompleteness(), objectsByDay: map[int64][]catalog.Object{}}
-		for _, stored := range v.level0Sections[tenant] {
+		for _, stored := range v.level0.getSections(tenant) {
 			if !ledgers[stored.partition].Contains(stored.id) && !manifest.GetSourceIDs(stored.partition).Contains(stored.id) {
 				snapshot.level0Inputs = append(snapshot.level0Inputs, merge.Input{stored.Section})
 			}
@@ -134,7 +135,7 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 			return err
 		}
 	}
-	for _, stored := range v.level0Sections[tenant] {
+	for _, stored := range v.level0.getSections(tenant) {
 		if err := v.verifyIndex(bucket.WithRepeatedReads(ctx), stored.Section); err != nil && v.hasReadableEntries(ctx, stored.Section) {
 			v.reportUnlessPublished(ctx, stored.partition, stored.id, err)
 		}

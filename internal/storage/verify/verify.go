@@ -10,9 +10,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
-	"ringlog/internal/model"
 	"ringlog/internal/storage/layout"
-	"ringlog/internal/storage/merge"
 )
 
 const maxParallelTenants = 16
@@ -42,15 +40,7 @@ type verifier struct {
 	store  *catalog.Store
 	memory *memory.Manager
 	report Report
-	// level0Sections holds, by tenant, the sections of the objects that were unpublished when the verification began.
-	level0Sections map[string][]level0Section
-}
-
-// level0Section is one tenant's section of a level-0 object.
-type level0Section struct {
-	merge.Section
-	partition model.PartitionID
-	id        model.ID
+	level0 *level0Index
 }
 
 // Run reads and decodes every live object of the bucket, and changes nothing. It reports damage in Report.Problems,
@@ -60,7 +50,7 @@ type level0Section struct {
 // again from the new manifest.
 func Run(ctx context.Context, store *catalog.Store, options Options) (Report, error) {
 	environment := store.Environment()
-	total := verifier{store: store, memory: options.Memory, level0Sections: map[string][]level0Section{}}
+	total := verifier{store: store, memory: options.Memory, level0: &level0Index{ids: catalog.Level0Set{}, sectionsByTenant: map[string][]level0Section{}}}
 	if options.ExpectedLevel0 == nil {
 		total.report.Limitations = limitationsWithoutReplicas
 	}
@@ -96,13 +86,13 @@ func Run(ctx context.Context, store *catalog.Store, options Options) (Report, er
 		}
 	}
 	// A tenant whose data is all unpublished has no manifest yet.
-	tenants = slices.AppendSeq(tenants, maps.Keys(total.level0Sections))
+	tenants = slices.AppendSeq(tenants, maps.Keys(total.level0.sectionsByTenant))
 	slices.Sort(tenants)
 	tenants = slices.Compact(tenants)
 
 	var reportMutex sync.Mutex
 	err = environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
-		v := verifier{store: store, memory: total.memory, level0Sections: total.level0Sections}
+		v := verifier{store: store, memory: total.memory, level0: total.level0}
 		err := v.verifyTenant(ctx, tenants[index])
 		if err == nil {
 			err = v.listUnreferenced(ctx, tenants[index])

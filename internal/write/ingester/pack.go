@@ -11,6 +11,7 @@ import (
 type PackStorage interface {
 	Pack(ctx context.Context, request replica.PackRequest) ([]model.Level0Object, error)
 	ReleasePacked(ctx context.Context, request replica.PackRequest, packCount int) error
+	CommitSections(ctx context.Context, objects []model.Level0Object) error
 }
 
 // Pack implements replica.Packer.
@@ -24,5 +25,12 @@ func (p *partition) Pack(request replica.PackRequest, done func([]model.Level0Ob
 func (p *partition) ReleasePacked(request replica.PackRequest, packCount int, done func(error)) {
 	runAction(p, "pack", publishTimeout, func(ctx context.Context) error {
 		return p.ingester.config.PackStorage.ReleasePacked(ctx, request, packCount)
+	}, done)
+}
+
+// CommitSections implements replica.Packer.
+func (p *partition) CommitSections(objects []model.Level0Object, done func(error)) {
+	runAction(p, "publish", publishTimeout, func(ctx context.Context) error {
+		return p.ingester.config.PackStorage.CommitSections(ctx, objects)
 	}, done)
 }

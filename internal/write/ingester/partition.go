@@ -45,11 +45,11 @@ func (p *partition) startReplica(stored *storedReplica) {
 	})
 }
 
-// staggerPublishing lowers the publishing age by up to a quarter and the size by up to a half, depending on id, so
-// that partitions that start together publish at different times.
+// staggerPublishing lowers the publishing age by up to a quarter, that of packs by up to a sixteenth, and the size by up to a
+// half, depending on id, so that partitions that start together publish at different times.
 func staggerPublishing(policy replica.Policy, id model.PartitionID) replica.Policy {
 	policy.PublishAge -= policy.PublishAge * time.Duration(id%16) / 64
-	policy.PackAge -= policy.PackAge * time.Duration(id%16) / 64
+	policy.PackAge -= policy.PackAge * time.Duration(id%16) / 256
 	policy.PublishBytes -= policy.PublishBytes * int64(id*7%16) / 32
 	return policy
 }
