@@ -26,7 +26,13 @@ type adminResult struct {
 // runAdmin runs `ringlog admin` through node 0, unless arguments has --url.
 func (c testCluster) runAdmin(t *testing.T, arguments ...string) adminResult {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), getBinaryPath(t), append([]string{"admin"}, arguments...)...)
+	return c.runRinglog(t, append([]string{"admin"}, arguments...)...)
+}
+
+// runRinglog is runAdmin for any command.
+func (c testCluster) runRinglog(t *testing.T, arguments ...string) adminResult {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), getBinaryPath(t), arguments...)
 	var stdout, stderr bytes.Buffer
 	command.Stdout, command.Stderr, command.Env = &stdout, &stderr, []string{"RINGLOG_URL=" + c.Nodes[0].HTTPURL}
 	if err := command.Run(); command.ProcessState == nil {

@@ -15,7 +15,7 @@ func TestShellCompletion(t *testing.T) {
 		"completion powershell":         "Register-ArgumentCompleter",
 		"__complete ta":                 "tail\t",
 		"__complete tail --del":         "--delay\t",
-		"__complete tail --output ":     "text\nraw\njson\n:4\n",
+		"__complete tail --output ":     "text\nraw\njson\ncsv\n:4\n",
 		"__complete query --direction ": "backward\nforward\n:4\n",
 	} {
 		var output strings.Builder

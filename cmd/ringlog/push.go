@@ -19,7 +19,10 @@ import (
 	"ringlog/internal/model"
 )
 
-const stdinPath = "-"
+const (
+	stdinPath = "-"
+	eraseLine = "\r\x1b[K"
+)
 
 func newPushCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -209,13 +212,11 @@ func (r *pushReport) AddSkipped(lineNumber int, cause string) {
 }
 
 func (r *pushReport) setStatusLine(text string) {
-	const eraseLine = "\r\x1b[K"
 	if r.hasStatusLine {
 		fmt.Fprint(r.progress, eraseLine, text)
 	}
 }
 
 func (r *pushReport) formatTotals() string {
-	return fmt.Sprintf("pushed %s %s (%s)",
-		humanize.Comma(int64(r.lineCount)), english.PluralWord(r.lineCount, "line", "lines"), humanize.Bytes(uint64(r.byteCount)))
+	return fmt.Sprintf("pushed %s (%s)", formatLineCount(int64(r.lineCount)), humanize.Bytes(uint64(r.byteCount)))
 }

@@ -41,7 +41,7 @@ func TestClientErrorsNameTheCause(t *testing.T) {
 		`invalid --from "noon"`:                  {"query", "{}", "--from", "noon"},
 		"is after --to":                          {"query", "{}", "--from", "1h", "--to", "2h"},
 		`invalid --direction "up"`:               {"query", "{}", "--direction", "up"},
-		`invalid output format "csv"`:            {"query", "{}", "--output", "csv"},
+		`invalid output format "xml"`:            {"query", "{}", "--output", "xml"},
 	} {
 		command := newRootCommand()
 		command.SetArgs(arguments)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"runtime/debug"
 	"sync"
@@ -14,10 +13,11 @@ import (
 )
 
 type queryFlags struct {
-	since, from, to, direction string
-	limit                      int
-	step                       time.Duration
-	isInstant, allowsPartial   bool
+	rangeFlags
+	direction                string
+	limit, contextCount      int
+	step                     time.Duration
+	isInstant, allowsPartial bool
 }
 
 func newQueryCommand() *cobra.Command {
@@ -37,9 +37,7 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 	connection := addClientFlags(command)
 	var f queryFlags
 	flags := command.Flags()
-	flags.StringVar(&f.since, "since", "1h", "length of the range that ends at --to, as a `duration` such as 15m or 7d")
-	flags.StringVar(&f.from, "from", "", "start of the range, inclusive, as a `TIME`")
-	flags.StringVar(&f.to, "to", "", "end of the range, exclusive, as a `TIME` (default now)")
+	f.addFlags(command, "1h")
 	flags.IntVarP(&f.limit, "limit", "n", 100, "largest number of lines; 0 for all")
 	flags.StringVar(&f.direction, "direction", "backward", "backward (newest first) or forward (oldest first)")
 	newPrinter := addOutputFlag(command)
@@ -47,7 +45,8 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 	flags.Var((*durationFlag)(&f.step), "step", "interval between the samples of a metric query (default 1/250 of the range, at most the window)")
 	flags.BoolVar(&f.isInstant, "instant", false, "evaluate a metric query once, at --to")
 	flags.BoolVar(&f.allowsPartial, "allow-partial", false, "if two replicas are down, answer from the remaining data and print a warning")
-	command.MarkFlagsMutuallyExclusive("since", "from")
+	flags.IntVarP(&f.contextCount, "context", "C", 0, "also print `N` lines of the same stream on each side of a line")
+	command.MarkFlagsMutuallyExclusive("context", "instant")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query, err := f.buildQuery(arguments[0], time.Now())
 		if err != nil {
@@ -61,8 +60,16 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 		if err != nil {
 			return err
 		}
+		server = server.WithStoredBytes()
 		if f.allowsPartial {
 			server = server.WithPartialAnswers(newWarningPrinter(command))
+		}
+		if f.contextCount > 0 {
+			if _, err := logql.ParseSelectingQuery(query.Expression); err != nil {
+				return fmt.Errorf("cannot print context: %w", err)
+			}
+			contextPrinter := server.NewContextPrinter(query, f.contextCount, printer)
+			return printPages(command, server, query, func(page client.Result) error { return contextPrinter.PrintMatches(command.Context(), page.Entries) })
 		}
 		if !f.isInstant {
 			// The server reports an invalid query.
@@ -70,7 +77,7 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 			if parseError == nil && parsed.Metric != nil {
 				return printSeries(command, server, query, parsed.Metric, printer)
 			}
-			return printPages(command, server, query, printer)
+			return printPages(command, server, query, printer.PrintResult)
 		}
 		result, err := server.QueryInstant(command.Context(), query.Expression, query.End)
 		if err != nil {
@@ -98,27 +105,19 @@ func (f *queryFlags) buildQuery(expression string, now time.Time) (client.Query,
 	if f.limit < 0 || f.step < 0 {
 		return client.Query{}, fmt.Errorf("--limit %d and --step %s must not be negative", f.limit, f.step)
 	}
-	since, err := parseSinceFlag(f.since)
-	if err != nil {
-		return client.Query{}, err
+	if f.contextCount < 0 || f.contextCount > client.MaxContextCount {
+		return client.Query{}, fmt.Errorf("--context is %d; it must be from 0 to %d", f.contextCount, client.MaxContextCount)
 	}
-	end, endError := parseTimeFlag("to", f.to, now, now)
-	start, startError := parseTimeFlag("from", f.from, now, end.Add(-since))
-	if err := errors.Join(startError, endError); err != nil {
-		return client.Query{}, err
-	}
-	if start.After(end) {
-		return client.Query{}, fmt.Errorf("--from %s is after --to %s", start.Format(time.RFC3339), end.Format(time.RFC3339))
-	}
-	// Sub saturates, where UnixNano is undefined for a time outside the years 1678 to 2262.
-	epoch := time.Unix(0, 0)
-	return client.Query{Expression: expression, Start: max(0, int64(start.Sub(epoch))), End: max(0, int64(end.Sub(epoch))),
-		Step: f.step, Limit: f.limit, Forward: f.direction == "forward"}, nil
+	query, err := f.buildRangeQuery(expression, now)
+	query.Step, query.Limit, query.Forward = f.step, f.limit, f.direction == "forward"
+	return query, err
 }
 
-func printPages(command *cobra.Command, server *client.Client, query client.Query, printer *client.Printer) error {
-	// A page dies before the next one is read, so at the default the heap would be collected and returned several times for each.
-	defer debug.SetGCPercent(debug.SetGCPercent(300))
+// A page dies before the next one is read, so at the default the heap would be collected and returned several times for each.
+const pagingGCPercent = 300
+
+func printPages(command *cobra.Command, server *client.Client, query client.Query, printPage func(client.Result) error) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(pagingGCPercent))
 	entryCount, isReordered := 0, false
 	for page, err := range server.QueryPages(command.Context(), query, client.MaxPageSize) {
 		if err != nil && entryCount > 0 {
@@ -127,7 +126,7 @@ func printPages(command *cobra.Command, server *client.Client, query client.Quer
 		if err != nil {
 			return err
 		}
-		if err := printer.PrintResult(page); err != nil {
+		if err := printPage(page); err != nil {
 			return err
 		}
 		entryCount += len(page.Entries)

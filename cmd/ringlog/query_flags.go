@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"ringlog/internal/client"
 )
 
-// This file holds the arguments and flags of the commands query and tail.
+// This file holds the arguments and flags of the commands that read lines.
 
 func requireOneQuery(_ *cobra.Command, arguments []string) error {
 	if len(arguments) != 1 {
@@ -21,8 +22,8 @@ func requireOneQuery(_ *cobra.Command, arguments []string) error {
 
 // addOutputFlag adds --output, and returns a function that creates the printer for its value.
 func addOutputFlag(command *cobra.Command) (newPrinter func() (*client.Printer, error)) {
-	format := command.Flags().StringP("output", "o", "text", "text, raw (only the lines) or json (one object per row)")
-	setFlagChoices(command, "output", "text", "raw", "json")
+	format := command.Flags().StringP("output", "o", "text", "text, raw (only the lines), json (one object per row) or csv")
+	setFlagChoices(command, "output", "text", "raw", "json", "csv")
 	return func() (*client.Printer, error) {
 		output := command.OutOrStdout()
 		return client.NewPrinter(output, client.OutputFormat(*format), isTerminal(output))
@@ -32,6 +33,35 @@ func addOutputFlag(command *cobra.Command) (newPrinter func() (*client.Printer, 
 // setFlagChoices makes the shell complete the value of the flag name from choices.
 func setFlagChoices(command *cobra.Command, name string, choices ...string) {
 	cobra.CheckErr(command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+// rangeFlags selects a time range.
+type rangeFlags struct{ since, from, to string }
+
+func (f *rangeFlags) addFlags(command *cobra.Command, defaultSince string) {
+	flags := command.Flags()
+	flags.StringVar(&f.since, "since", defaultSince, "length of the range that ends at --to, as a `duration` such as 15m or 7d")
+	flags.StringVar(&f.from, "from", "", "start of the range, inclusive, as a `TIME`")
+	flags.StringVar(&f.to, "to", "", "end of the range, exclusive, as a `TIME` (default now)")
+	command.MarkFlagsMutuallyExclusive("since", "from")
+}
+
+func (f *rangeFlags) buildRangeQuery(expression string, now time.Time) (client.Query, error) {
+	since, err := parseSinceFlag(f.since)
+	if err != nil {
+		return client.Query{}, err
+	}
+	end, endError := parseTimeFlag("to", f.to, now, now)
+	start, startError := parseTimeFlag("from", f.from, now, end.Add(-since))
+	if err := errors.Join(startError, endError); err != nil {
+		return client.Query{}, err
+	}
+	if start.After(end) {
+		return client.Query{}, fmt.Errorf("--from %s is after --to %s", start.Format(time.RFC3339), end.Format(time.RFC3339))
+	}
+	// Sub saturates, where UnixNano is undefined for a time outside the years 1678 to 2262.
+	epoch := time.Unix(0, 0)
+	return client.Query{Expression: expression, Start: max(0, int64(start.Sub(epoch))), End: max(0, int64(end.Sub(epoch)))}, nil
 }
 
 func parseSinceFlag(value string) (time.Duration, error) {

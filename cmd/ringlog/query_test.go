@@ -20,7 +20,7 @@ func TestQueryTimeRange(t *testing.T) {
 		{"1h", "0001-01-01", "9999-01-01", 0, math.MaxInt64},
 	}
 	for _, c := range cases {
-		flags := queryFlags{since: c.since, from: c.from, to: c.to, direction: "forward"}
+		flags := queryFlags{rangeFlags: rangeFlags{c.since, c.from, c.to}, direction: "forward"}
 		actual, err := flags.buildQuery("{}", now)
 		if err != nil || actual.Start != c.expectedStart || actual.End != c.expectedEnd {
 			t.Errorf("%+v gives %d to %d, error %v", c, actual.Start, actual.End, err)

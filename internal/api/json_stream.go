@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/binary"
 	"io"
 	"unicode/utf8"
 
@@ -57,57 +56,6 @@ func writeArray[Element any](stream *jsonStream, elements []Element, writeElemen
 	stream.writeRaw("]")
 }
 
-// isPlainJSONByte marks the ASCII bytes that need no escape in a JSON string.
-var isPlainJSONByte = func() (table [256]bool) {
-	for character := ' '; character < utf8.RuneSelf; character++ {
-		table[character] = character != '"' && character != '\\'
-	}
-	return table
-}()
-
-// countPlainBytes returns the length of a prefix of text that satisfies isPlainJSONByte and omits at least the last byte.
-func countPlainBytes(text string) (count int) {
-	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
-	for ; count+jsonescape.WordBytes < len(text); count += jsonescape.WordBytes {
-		word := binary.LittleEndian.Uint64([]byte(text[count : count+jsonescape.WordBytes]))
-		if marks := jsonescape.MarkDelimiters(word) | (word|(word-lowBits*' '))&highBits; marks != 0 {
-			return count + jsonescape.CountPlainBytes(marks)
-		}
-	}
-	return count
-}
-
-// appendEscapedText appends text as the content of a JSON string, with U+FFFD in place of each byte that is not valid
-// UTF-8. Unlike encoding/json, it allocates nothing.
 func appendEscapedText(dst []byte, text string) []byte {
-	const hexDigits = "0123456789abcdef"
-	copied := 0
-	for index := 0; index < len(text); index++ {
-		index += countPlainBytes(text[index:])
-		character := text[index]
-		if isPlainJSONByte[character] {
-			continue
-		}
-		if character >= utf8.RuneSelf {
-			if _, size := utf8.DecodeRuneInString(text[index:]); size > 1 {
-				index += size - 1
-				continue
-			}
-		}
-		dst = append(dst, text[copied:index]...)
-		copied = index + 1
-		switch {
-		case character >= utf8.RuneSelf:
-			dst = utf8.AppendRune(dst, utf8.RuneError)
-		case character == '\n':
-			dst = append(dst, `\n`...)
-		case character == '\t':
-			dst = append(dst, `\t`...)
-		case character < ' ':
-			dst = append(dst, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&0xF])
-		default:
-			dst = append(dst, '\\', character)
-		}
-	}
-	return append(dst, text[copied:]...)
+	return jsonescape.AppendEscaped(dst, text, jsonescape.ReplaceInvalid)
 }

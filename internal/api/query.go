@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlog/internal/entrylist"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/admission"
@@ -118,6 +119,10 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 	}
 	if result.Cursor != nil {
 		writer.Header().Set(cursorHeader, result.Cursor.String())
+	}
+	if slices.Contains(splitHeaderValues(request.Header, "Accept"), entrylist.MediaType) {
+		streamEntryList(writer, request, result.Entries)
+		return nil
 	}
 	streamJSON(writer, request, func(stream *jsonStream) { stream.writeLogResult(result, requestsCategorizedLabels(request)) })
 	return nil

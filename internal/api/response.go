@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/entrylist"
+	"ringlog/internal/logql"
 	"ringlog/internal/quorum"
 )
 
@@ -21,17 +24,41 @@ const (
 
 var responseBuffers = sync.Pool{New: func() any { return new([2 * responseChunkBytes]byte) }}
 
-func setJSONHeaders(header http.Header) {
-	header.Set("Content-Type", "application/json")
+func setJSONHeaders(header http.Header) { setMediaType(header, "application/json") }
+
+func setMediaType(header http.Header, mediaType string) {
+	header.Set("Content-Type", mediaType)
 	header.Set("X-Content-Type-Options", "nosniff")
 }
 
-// streamJSON sends status 200 and what write appends to the stream, compressed if the client accepts gzip. Write
-// errors are ignored, since they mean that the client has disconnected.
+// streamJSON is streamResponse for a JSON value.
 func streamJSON(writer http.ResponseWriter, request *http.Request, write func(*jsonStream)) {
+	setJSONHeaders(writer.Header())
+	streamResponse(writer, request, func(stream *jsonStream) {
+		write(stream)
+		stream.writeRaw("\n")
+		stream.flush()
+	})
+}
+
+// streamEntryList is streamResponse for entries in the form entrylist.MediaType.
+func streamEntryList(writer http.ResponseWriter, request *http.Request, entries []logql.Entry) {
+	setMediaType(writer.Header(), entrylist.MediaType)
+	streamResponse(writer, request, func(stream *jsonStream) {
+		output := bufio.NewWriterSize(stream.output, responseChunkBytes)
+		encoder := entrylist.NewEncoder(output, len(entries))
+		for _, entry := range entries {
+			encoder.WriteEntry(entrylist.Entry{Timestamp: entry.Timestamp, Line: entry.Line, Stream: entry.Stream, Metadata: entry.Metadata, Parsed: entry.Parsed})
+		}
+		_ = output.Flush()
+	})
+}
+
+// streamResponse sends status 200 and what write passes to the stream's output, compressed if the client accepts gzip. Write
+// errors are ignored, since they mean that the client has disconnected.
+func streamResponse(writer http.ResponseWriter, request *http.Request, write func(*jsonStream)) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseWriteTimeout))
 	header := writer.Header()
-	setJSONHeaders(header)
 	header.Set("Vary", "Accept-Encoding")
 	storage := responseBuffers.Get().(*[2 * responseChunkBytes]byte)
 	defer responseBuffers.Put(storage)
@@ -47,8 +74,6 @@ func streamJSON(writer http.ResponseWriter, request *http.Request, write func(*j
 		stream.output = compressor
 	}
 	write(stream)
-	stream.writeRaw("\n")
-	stream.flush()
 }
 
 // writeJSON sends status 200 and the encoding of value.

@@ -2,7 +2,7 @@ package client
 
 import (
 	"bufio"
-	"encoding/json"
+	"encoding/csv"
 	"fmt"
 	"io"
 	"strconv"
@@ -11,6 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"ringlog/internal/jsonescape"
 	"ringlog/internal/model"
 )
 
@@ -25,108 +26,163 @@ const (
 	OutputRaw OutputFormat = "raw"
 	// OutputJSON writes a JSON object.
 	OutputJSON OutputFormat = "json"
+	// OutputCSV writes a header, and then a record of RFC 4180.
+	OutputCSV OutputFormat = "csv"
 )
 
 const textTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 // Printer writes query results.
 type Printer struct {
-	writer     *bufio.Writer
-	format     OutputFormat
-	isTerminal bool
-	// streamTexts holds the text of the label sets of the current result, by the address of their first label.
+	writer                       *bufio.Writer
+	format                       OutputFormat
+	isTerminal, keepsInvalidUTF8 bool
+	// streamTexts holds the text of the label sets of the current result, by their addresses.
 	streamTexts map[*model.Label]string
+	// csvWriter is nil until the header is written.
+	csvWriter *csv.Writer
 }
 
-// NewPrinter returns a Printer that writes to writer. If isTerminal is set, it escapes control characters, so that
+// NewPrinter returns a Printer that writes valid UTF-8 to writer. If isTerminal is set, it escapes control characters, so that
 // a log line cannot control the terminal.
 func NewPrinter(writer io.Writer, format OutputFormat, isTerminal bool) (*Printer, error) {
-	if format != OutputText && format != OutputRaw && format != OutputJSON {
-		return nil, fmt.Errorf("invalid output format %q: expected text, raw or json", format)
+	if format != OutputText && format != OutputRaw && format != OutputJSON && format != OutputCSV {
+		return nil, fmt.Errorf("invalid output format %q: expected text, raw, json or csv", format)
 	}
-	return &Printer{bufio.NewWriterSize(writer, 64<<10), format, isTerminal, map[*model.Label]string{}}, nil
+	return &Printer{writer: bufio.NewWriterSize(writer, 64<<10), format: format, isTerminal: isTerminal, streamTexts: map[*model.Label]string{}}, nil
 }
 
-type jsonRow struct {
-	Timestamp string            `json:"timestamp"`
-	Labels    map[string]string `json:"labels"`
-	Line      *string           `json:"line,omitempty"`
-	Value     string            `json:"value,omitempty"`
-	Metadata  json.RawMessage   `json:"structuredMetadata,omitempty"`
-	Parsed    json.RawMessage   `json:"parsed,omitempty"`
+// NewLosslessPrinter returns a Printer of OutputJSON that keeps the bytes that are not valid UTF-8.
+func NewLosslessPrinter(writer io.Writer) *Printer {
+	p, _ := NewPrinter(writer, OutputJSON, false) // The format is valid.
+	p.keepsInvalidUTF8 = true
+	return p
 }
 
 // PrintResult writes the entries and samples of result, and flushes the output.
 func (p *Printer) PrintResult(result Result) error {
 	defer clear(p.streamTexts)
-	for _, entry := range result.Entries {
-		if err := p.printEntry(entry, false); err != nil {
-			return err
-		}
+	if p.format == OutputCSV && p.csvWriter == nil {
+		p.printCSVHeader(result.IsMetric)
+	}
+	for index := range result.Entries {
+		p.printEntry(&result.Entries[index], false)
 	}
 	for _, series := range result.Series {
 		for _, sample := range series.Samples {
 			value := strconv.FormatFloat(sample.Value, 'f', -1, 64)
-			if err := p.printEntry(Entry{Labels: series.Labels, Timestamp: sample.Timestamp, Line: value}, true); err != nil {
-				return err
-			}
+			p.printEntry(&Entry{Labels: series.Labels, Timestamp: sample.Timestamp, Line: value}, true)
 		}
+	}
+	if p.csvWriter != nil {
+		p.csvWriter.Flush()
 	}
 	return p.writer.Flush()
 }
 
-func (p *Printer) printEntry(entry Entry, isSample bool) (err error) {
-	output, text := p.writer.AvailableBuffer(), entry.Line
+// PrintSeparator marks a gap before the next result, as grep does. JSON and CSV have no such row.
+func (p *Printer) PrintSeparator() {
+	if p.format == OutputText || p.format == OutputRaw {
+		_, _ = p.writer.WriteString("--\n")
+	}
+}
+
+// printEntry leaves a write error to the next flush.
+func (p *Printer) printEntry(entry *Entry, isSample bool) {
+	output := p.writer.AvailableBuffer()
 	switch p.format {
 	case OutputText:
 		output = time.Unix(0, entry.Timestamp).AppendFormat(output, textTimeLayout)
-		output = append(p.appendText(append(output, ' '), p.formatLabels(entry.Labels)), ' ')
+		output = append(append(append(output, ' '), p.formatLabels(entry.Labels)...), ' ')
+		output = append(output, entry.Line...)
+	case OutputRaw:
+		output = append(output, entry.Line...)
 	case OutputJSON:
-		if text, err = formatJSONRow(entry, isSample); err != nil {
-			return err
-		}
+		output = p.appendJSONRow(output, entry, isSample)
+	case OutputCSV:
+		p.printCSVRecord(entry, isSample)
+		return
 	}
-	_, err = p.writer.Write(append(p.appendText(output, text), '\n'))
-	return err
+	_, _ = p.writer.Write(append(p.sanitizeText(output), '\n'))
 }
 
-func (p *Printer) appendText(dst []byte, text string) []byte {
-	if p.isTerminal {
-		return AppendEscaped(dst, text)
+func (p *Printer) sanitizeText(text []byte) []byte {
+	switch {
+	case p.isTerminal:
+		return AppendEscaped(nil, string(text))
+	case p.keepsInvalidUTF8:
+		return text
 	}
-	return append(dst, text...)
+	return model.ReplaceInvalidUTF8(text)
 }
 
 func (p *Printer) formatLabels(labels model.Labels) string {
-	if len(labels) == 0 {
-		return labels.String()
+	text, isKnown := p.streamTexts[getAddress(labels)]
+	if isKnown {
+		return text
 	}
-	text, isKnown := p.streamTexts[&labels[0]]
-	if !isKnown {
+	if p.format == OutputJSON {
+		text = string(appendJSONLabels(nil, labels))
+	} else {
 		text = labels.String()
-		p.streamTexts[&labels[0]] = text
 	}
+	p.streamTexts[getAddress(labels)] = text
 	return text
 }
 
-func formatJSONRow(entry Entry, isSample bool) (string, error) {
-	var row jsonRow
-	if entry.Fields != nil {
-		if err := json.Unmarshal(entry.Fields, &row); err != nil {
-			return "", fmt.Errorf("decode the metadata of an entry: %w", err)
-		}
-	}
-	row.Timestamp, row.Labels = formatTimestamp(entry.Timestamp), entry.Labels.Map()
+func (p *Printer) appendJSONRow(dst []byte, entry *Entry, isSample bool) []byte {
+	dst = time.Unix(0, entry.Timestamp).UTC().AppendFormat(append(dst, `{"timestamp":"`...), time.RFC3339Nano)
+	dst = append(append(dst, `","labels":`...), p.formatLabels(entry.Labels)...)
 	if isSample {
-		row.Value = entry.Line
+		dst = append(dst, `,"value":`...)
 	} else {
-		row.Line = &entry.Line
+		dst = append(dst, `,"line":`...)
 	}
-	var text strings.Builder
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(row)
-	return strings.TrimSuffix(text.String(), "\n"), err
+	dst = appendJSONString(dst, entry.Line)
+	if len(entry.Fields) > len("{}") {
+		return append(append(dst, ','), entry.Fields[1:]...)
+	}
+	return append(dst, '}')
+}
+
+func appendJSONString(dst []byte, text string) []byte {
+	return append(jsonescape.AppendEscaped(append(dst, '"'), text, jsonescape.KeepInvalid), '"')
+}
+
+func appendJSONLabels(dst []byte, labels model.Labels) []byte {
+	dst = append(dst, '{')
+	for index, label := range labels {
+		if index > 0 {
+			dst = append(dst, ',')
+		}
+		dst = appendJSONString(append(appendJSONString(dst, label.Name), ':'), label.Value)
+	}
+	return append(dst, '}')
+}
+
+func (p *Printer) printCSVHeader(isMetric bool) {
+	p.csvWriter = csv.NewWriter(p.writer)
+	header := []string{"timestamp", "labels", "line", "fields"}
+	if isMetric {
+		header = []string{"timestamp", "labels", "value"}
+	}
+	_ = p.csvWriter.Write(header)
+}
+
+func (p *Printer) printCSVRecord(entry *Entry, isSample bool) {
+	text := entry.Line
+	// A spreadsheet would evaluate such a line as a formula. An apostrophe gets the prefix too, so that it can be removed.
+	if trimmed := strings.TrimLeft(text, " "); !isSample && trimmed != "" && strings.ContainsAny(trimmed[:1], "=+-@\t\r\n'") {
+		text = "'" + text
+	}
+	record := []string{formatTimestamp(entry.Timestamp), p.formatLabels(entry.Labels), text}
+	if !isSample {
+		record = append(record, string(entry.Fields))
+	}
+	for index, cell := range record {
+		record[index] = string(p.sanitizeText([]byte(cell)))
+	}
+	_ = p.csvWriter.Write(record)
 }
 
 // AppendEscaped appends text to dst, with a visible \uXXXX escape in place of each control character other than a

@@ -32,6 +32,14 @@ func TestResponsesAreDecodedAndPrinted(t *testing.T) {
 		{"vector", `{"data":{"resultType":"vector","result":[{"metric":{"a":"1"},"value":[5,"0.25"]}]}}`,
 			OutputText, false, formatTime(5) + ` {a="1"} 0.25` + "\n"},
 		{"scalar", `{"data":{"resultType":"scalar","result":[5,"3"]}}`, OutputRaw, false, "3\n"},
+		{"csv", `{"data":{"resultType":"streams","result":[{"stream":{"a":"1"},"values":[["1"," =1+2"],["2","'a"],["3","a,\"\n",{}]]}]}}`, OutputCSV, false,
+			`timestamp,labels,line,fields
+1970-01-01T00:00:00.000000001Z,"{a=""1""}",' =1+2,
+1970-01-01T00:00:00.000000002Z,"{a=""1""}",''a,
+1970-01-01T00:00:00.000000003Z,"{a=""1""}","a,""
+",{}
+`},
+		{"csv of samples", `{"data":{"resultType":"scalar","result":[5,"-3"]}}`, OutputCSV, true, "timestamp,labels,value\n1970-01-01T00:00:05Z,{},-3\n"},
 		{"empty", `{"data":{"resultType":"streams","result":[]}}`, OutputText, false, ""},
 	}
 	for _, c := range cases {

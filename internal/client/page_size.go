@@ -32,9 +32,17 @@ type pageFetcher struct {
 	nextSize, sizeLimit, maxSize int
 }
 
-// fetchPage returns a sorted prefix of the answer to query.
-func (f *pageFetcher) fetchPage(ctx context.Context, query Query) (page Result, err error) {
-	remainingCount := query.Limit
+// fetchPage is fetchPrefix that requires a cursor if the answer may continue.
+func (f *pageFetcher) fetchPage(ctx context.Context, query Query) (Result, error) {
+	page, isFull, err := f.fetchPrefix(ctx, query)
+	if isFull && page.Cursor == "" && len(page.Entries) < query.Limit {
+		return Result{}, errMissingCursor
+	}
+	return page, err
+}
+
+// fetchPrefix returns a sorted prefix of the answer to query, and whether that has reached the limit of its request.
+func (f *pageFetcher) fetchPrefix(ctx context.Context, query Query) (page Result, isFull bool, err error) {
 	query.Limit = min(query.Limit, f.nextSize, f.sizeLimit)
 	for {
 		var transfer responseTransfer
@@ -50,21 +58,22 @@ func (f *pageFetcher) fetchPage(ctx context.Context, query Query) (page Result, 
 			continue
 		}
 		sortEntries(page.Entries, query.Forward)
-		if len(page.Entries) >= query.Limit {
-			if page.Cursor == "" && len(page.Entries) < remainingCount {
-				return Result{}, errMissingCursor
-			}
+		if isFull = len(page.Entries) >= query.Limit; isFull {
 			f.nextSize = choosePageSize(page.Entries, transfer.duration)
 			f.sizeLimit = min(f.maxSize, f.sizeLimit+f.sizeLimit/4+1)
 		}
-		return page, err
+		return page, isFull, err
 	}
 }
 
 // needsSmallerPage reports whether the size of a page of limit entries may be the cause of err.
 func needsSmallerPage(err error, limit int) bool {
-	return errors.Is(err, errIncompleteResponse) || status.GetCode(err) == status.Timeout && limit > firstPageSize || IsTooLarge(err)
+	return errors.Is(err, errIncompleteResponse) || status.GetCode(err) == status.Timeout && limit > firstPageSize ||
+		IsTooLarge(err) || lokiPageLimitPattern.MatchString(err.Error())
 }
+
+// lokiPageLimitPattern matches Loki's refusals of the parameter limit, and of the size of a response.
+var lokiPageLimitPattern = regexp.MustCompile(`max entries limit|message larger than max`)
 
 var sizeLimitPattern = regexp.MustCompile(`the (result|query) needs more than|the query has more than \d+ series`)
 

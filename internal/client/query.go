@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"ringlog/internal/entrylist"
 )
 
 // Without this flag a stream is split by metadata, which loses the order of its equal timestamps.
@@ -50,6 +52,13 @@ func (c *Client) WithPartialAnswers(report func(warning string)) *Client {
 	return &Client{config}
 }
 
+// WithStoredBytes returns a Client whose log queries keep the bytes that are not valid UTF-8, if the server is Ringlog.
+func (c *Client) WithStoredBytes() *Client {
+	config := c.config
+	config.acceptsEntryLists = true
+	return &Client{config}
+}
+
 // QueryRange evaluates query in one request. A query.Limit of 0 selects the server's default.
 func (c *Client) QueryRange(ctx context.Context, query Query) (Result, error) {
 	return c.sendQuery(ctx, rangePath, query.getParameters(), nil)
@@ -87,13 +96,28 @@ func (c *Client) QueryInstant(ctx context.Context, expression string, timestamp 
 var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Values, transfer *responseTransfer) (result Result, _ error) {
+	err := c.sendRead(ctx, path, parameters, transfer, func(header http.Header, body []byte) (err error) {
+		decode := decodeResult
+		if header.Get("Content-Type") == entrylist.MediaType {
+			decode = decodeEntryList
+		}
+		if result, err = decode(body); err == nil {
+			result.Cursor = header.Get(cursorHeader)
+		}
+		return err
+	})
+	return result, err
+}
+
+// sendRead calls a read endpoint. The body that decode gets is valid only during that call.
+func (c *Client) sendRead(ctx context.Context, path string, parameters url.Values, transfer *responseTransfer, decode func(http.Header, []byte) error) error {
 	buffer := responseBuffers.Get().(*bytes.Buffer)
 	defer responseBuffers.Put(buffer)
 	if c.config.reportPartialAnswer != nil {
 		parameters.Set("allow_partial", "true")
 	}
 	var header http.Header
-	_, err := c.Do(ctx, Request{
+	request := Request{
 		Method: http.MethodPost,
 		Path:   path,
 		Header: http.Header{
@@ -102,21 +126,19 @@ func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Valu
 		},
 		Body:           []byte(parameters.Encode()),
 		ProcessingTime: queryProcessingTime,
-		Decode: func(body []byte) (err error) {
-			result, err = decodeResult(body)
-			return err
-		},
+		Decode:         func(body []byte) error { return decode(header, body) },
 		responseBuffer: buffer,
 		transfer:       transfer,
 		responseHeader: &header,
-	})
-	if err == nil {
-		result.Cursor = header.Get(cursorHeader)
-		if warning := header.Get(partialHeader); warning != "" && c.config.reportPartialAnswer != nil {
-			c.config.reportPartialAnswer(string(AppendEscaped(nil, warning)))
-		}
 	}
-	return result, err
+	if c.config.acceptsEntryLists {
+		request.Header.Set("Accept", "application/json, "+entrylist.MediaType)
+	}
+	_, err := c.Do(ctx, request)
+	if warning := header.Get(partialHeader); err == nil && warning != "" && c.config.reportPartialAnswer != nil {
+		c.config.reportPartialAnswer(string(AppendEscaped(nil, warning)))
+	}
+	return err
 }
 
 // formatTimestamp uses RFC 3339, since the API reads a short integer as seconds.

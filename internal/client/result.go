@@ -12,13 +12,14 @@ import (
 
 	"github.com/valyala/fastjson"
 
+	"ringlog/internal/entrylist"
 	"ringlog/internal/model"
 )
 
 // Result is the answer to a query: Entries for a log query, Series for a metric query.
 type Result struct {
 	IsMetric bool
-	// Entries are in the order of the response: stream by stream, each in the direction of the query.
+	// Entries are in the order of the response. Those of each stream are in the direction of the query.
 	Entries []Entry
 	Series  []Series
 	// Cursor is empty unless Entries has reached the limit of the request.
@@ -69,6 +70,48 @@ func decodeResult(body []byte) (result Result, _ error) {
 		return Result{}, fmt.Errorf("decode query response: %w", err)
 	}
 	return result, nil
+}
+
+func decodeEntryList(body []byte) (Result, error) {
+	decoder, entryCount := entrylist.NewDecoder(body)
+	entries := make([]Entry, entryCount)
+	fieldsByAddress := map[[2]*model.Label]json.RawMessage{}
+	var buffer []byte
+	for index := range entries {
+		entry := decoder.ReadEntry()
+		address := [...]*model.Label{getAddress(entry.Metadata), getAddress(entry.Parsed)}
+		fields := fieldsByAddress[address]
+		if fields == nil {
+			buffer = appendMember(append(buffer[:0], '{'), "structuredMetadata", entry.Metadata)
+			buffer = append(appendMember(buffer, "parsed", entry.Parsed), '}')
+			fields = bytes.Clone(buffer)
+			fieldsByAddress[address] = fields
+		}
+		entries[index] = Entry{Labels: entry.Stream, Timestamp: entry.Timestamp, Line: entry.Line, Fields: fields}
+	}
+	if err := decoder.CheckEnd(); err != nil {
+		return Result{}, fmt.Errorf("decode query response: %w", err)
+	}
+	return Result{Entries: entries}, nil
+}
+
+// getAddress identifies a label set that entries share. It is nil for the empty set.
+func getAddress(labels model.Labels) *model.Label {
+	if len(labels) == 0 {
+		return nil
+	}
+	return &labels[0]
+}
+
+// appendMember adds labels to an unfinished JSON object, unless there are none.
+func appendMember(object []byte, name string, labels model.Labels) []byte {
+	if len(labels) == 0 {
+		return object
+	}
+	if len(object) > len("{") {
+		object = append(object, ',')
+	}
+	return appendJSONLabels(append(appendJSONString(object, name), ':'), labels)
 }
 
 func (r *Result) decodeResponse(response *fastjson.Value) error {
@@ -137,7 +180,7 @@ func (r *Result) decodeStream(stream *fastjson.Value) error {
 		timestamp, timestampError := strconv.ParseInt(string(elements[0].GetStringBytes()), 10, 64)
 		line, lineError := elements[1].StringBytes()
 		entry := Entry{Labels: labels, Timestamp: timestamp, Line: string(line)}
-		if len(elements) > 2 {
+		if len(elements) > 2 && elements[2].Type() == fastjson.TypeObject {
 			buffer = elements[2].MarshalTo(buffer[:0])
 			if !bytes.Equal(buffer, fields) {
 				fields = bytes.Clone(buffer)

@@ -26,6 +26,9 @@ const rawName, utf16LEName = "raw", "UTF-16LE"
 // UTF8 is the default Encoding.
 var UTF8 = Encoding{name: "UTF-8", byteOrderMark: "\xef\xbb\xbf"}
 
+// Raw accepts any bytes.
+var Raw = Encoding{name: rawName}
+
 // unicodeEncodings has UTF-32LE before UTF-16LE, whose byte order mark is a prefix of the other's.
 var unicodeEncodings = []Encoding{
 	UTF8,
@@ -38,7 +41,7 @@ var unicodeEncodings = []Encoding{
 // ParseEncoding returns the Encoding of a WHATWG label, of UTF-32LE or UTF-32BE, or of "raw", which accepts any bytes.
 func ParseEncoding(name string) (Encoding, error) {
 	if name == rawName {
-		return Encoding{name: rawName}, nil
+		return Raw, nil
 	}
 	codec, err := htmlindex.Get(name)
 	if err == nil {

@@ -1,0 +1,188 @@
+package migration
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"ringlog/internal/client"
+)
+
+// requireError requires an error that contains expectedText, or none if that is empty.
+func requireError(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if (err == nil) != (expectedText == "") || err != nil && !strings.Contains(err.Error(), expectedText) {
+		t.Fatalf("the error is %v; expected %q", err, expectedText)
+	}
+}
+
+func newExport(t *testing.T, mock *lokiMock) (_ Export, path string) {
+	return Export{Server: newClient(t, mock), Query: client.Query{Expression: `{app=~".+"}`, End: mockDuration}, ReportProgress: func(Progress) {}},
+		filepath.Join(t.TempDir(), "export.jsonl")
+}
+
+func requireExported(t *testing.T, path string, entries []client.Entry) {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	requireError(t, err, "")
+	var expected, actual []string
+	for _, entry := range entries {
+		expected = append(expected, fmt.Sprintln(entry.Timestamp, entry.Labels, entry.Line, entry.Line))
+	}
+	var parser rowParser
+	var timestamps []int64
+	rows := slices.Collect(bytes.Lines(content))
+	for _, text := range rows[1 : len(rows)-1] {
+		entry, err := parser.parseRow(text)
+		requireError(t, err, "")
+		actual = append(actual, fmt.Sprintln(entry.timestamp, entry.labels, string(entry.line), entry.metadata.Get("id")))
+		timestamps = append(timestamps, entry.timestamp)
+	}
+	slices.Sort(expected)
+	slices.Sort(actual)
+	trailer := string(rows[len(rows)-1])
+	if !slices.Equal(expected, actual) || !slices.IsSorted(timestamps) || trailer != fmt.Sprintf("{\"exportedLines\":%d}\n", len(entries)) {
+		t.Fatalf("sorted: %t; trailer: %s; difference from the expected rows:\n%s", slices.IsSorted(timestamps), trailer, cmp.Diff(expected, actual))
+	}
+}
+
+func TestExportFromLokiResumesWithEachLineOnce(t *testing.T) {
+	for seed := range 12 {
+		mock := newLokiMock(uint64(seed))
+		mock.remainingCount = seed * seed
+		export, path := newExport(t, mock)
+		_, err := export.WriteFile(t.Context(), path)
+		if err != nil {
+			requireError(t, err, "restarting")
+			if content, err := os.ReadFile(path + partialSuffix); err == nil {
+				// A crash cuts a row, and the repeated command has a later range.
+				requireError(t, os.WriteFile(path+partialSuffix, append(content[:len(content)-seed], "\x00\x00\n"[:seed%4]...), 0o600), "")
+				export.Query.Start += 1e6
+			}
+			_, err = export.WriteFile(t.Context(), path)
+		}
+		requireError(t, err, "")
+		requireExported(t, path, mock.entries)
+	}
+}
+
+func TestExportFailsIfTheServerCountsMoreLines(t *testing.T) {
+	mock := newLokiMock(1)
+	mock.entries[3].Line, mock.hiddenLine = "hidden", "hidden"
+	export, path := newExport(t, mock)
+	_, err := export.WriteFile(t.Context(), path)
+	requireError(t, err, "returned 79 lines but counts 80")
+
+	other := export
+	other.Source = "another tenant"
+	_, err = other.WriteFile(t.Context(), path)
+	requireError(t, err, "another server, tenant, query or range")
+	other.SkipsVerification = true
+	_, err = other.WriteFile(t.Context(), path+".unverified")
+	requireError(t, err, "")
+	requireExported(t, path+".unverified", slices.Concat(mock.entries[:3], mock.entries[4:]))
+
+	mock.applyChange(func() { mock.hiddenLine = "" })
+	export.ReportProgress = func(Progress) {
+		_, err := other.WriteFile(t.Context(), path)
+		requireError(t, err, "another export is writing")
+	}
+	_, err = export.WriteFile(t.Context(), path)
+	requireError(t, err, "")
+	_, err = export.WriteFile(t.Context(), path)
+	requireError(t, err, "exists")
+	requireExported(t, path, mock.entries)
+}
+
+func TestExportAcceptsLinesThatArriveMeanwhile(t *testing.T) {
+	mock := newLokiMock(1)
+	export, path := newExport(t, mock)
+	early := client.Entry{Labels: mock.entries[0].Labels, Timestamp: 1, Line: "ahead of the export"}
+	expected := append(slices.Clone(mock.entries), early)
+	export.ReportProgress = func(Progress) { mock.applyChange(func() { mock.entries = expected }) }
+	_, err := export.WriteFile(t.Context(), path)
+	requireError(t, err, "")
+	requireExported(t, path, expected)
+}
+
+func TestExportRefusesWhatItCannotKeep(t *testing.T) {
+	mock := newLokiMock(1)
+	mock.entries = slices.Repeat(mock.entries[:1], mock.maxLimit+1)
+	export, path := newExport(t, mock)
+	for expression, expectedError := range map[string]string{
+		`{app=~".+"}`: "raise its max_entries_limit_per_query", `rate({a="1"}[1m])`: "metric query", `{a="1"} | drop a`: "changes lines or labels", "{": "parse error",
+	} {
+		export.Query.Expression = expression
+		_, err := export.WriteFile(t.Context(), path)
+		requireError(t, err, expectedError)
+		if files, _ := filepath.Glob(path + "*"); len(files) > 0 {
+			t.Fatalf("%s leaves the files %v", expression, files)
+		}
+	}
+}
+
+const (
+	exampleHeader = `{"export":{"version":1}}` + "\n"
+	exampleRow    = `{"timestamp":"2027-01-07T13:04:05Z","labels":{"a":"1"},"line":"x","structuredMetadata":{"b":"2"}}` + "\n"
+)
+
+func TestImportReportsInvalidInputAndMissingLines(t *testing.T) {
+	var pushCount atomic.Int64
+	server := newClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/query") {
+			fmt.Fprint(writer, `{"data":{"resultType":"vector","result":[{"metric":{},"value":[0,"1"]}]}}`)
+			return
+		}
+		pushCount.Add(1)
+		writer.WriteHeader(http.StatusNoContent)
+	}))
+	for _, c := range []struct {
+		input, expectedError string
+		expectedPushCount    int64
+	}{
+		{"", "", 0},
+		{"\ufeff" + exampleRow + "\r\n", "", 1},
+		{exampleRow + exampleRow, "the input has 2 lines, but the server counts 1", 1},
+		{exampleHeader + exampleRow, "incomplete", 0},
+		{exampleHeader + exampleRow[:30], "incomplete", 0},
+		{exampleHeader + exampleRow + `{"exportedLines":2}`, "had 2 lines, but now has 1", 0},
+		{`{"export":{"version":2}}`, "version 2", 0},
+		{exampleRow + "plain text", "row 2: invalid JSON", 0},
+		{strings.Replace(exampleRow, "2027", "2300", 1), "outside the range", 0},
+		{strings.Replace(exampleRow, `"a"`, `"a=\"1\", b"`, 1), "label name", 0},
+		{strings.Replace(exampleRow, `"2"`, "2", 1), `expected "timestamp"`, 0},
+	} {
+		_, err := Import{Server: server, ReportProgress: func(Progress) {}}.PushRows(t.Context(), strings.NewReader(c.input))
+		requireError(t, err, c.expectedError)
+		if actual := pushCount.Swap(0); actual != c.expectedPushCount {
+			t.Errorf("%q gives %d pushes; expected %d", c.input, actual, c.expectedPushCount)
+		}
+	}
+}
+
+func FuzzParseRow(f *testing.F) {
+	for _, text := range []string{exampleHeader, exampleRow, `{"exportedLines":2}`} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		expected, err := new(rowParser).parseRow(text)
+		if err != nil || len(expected.labels) == 0 {
+			return
+		}
+		var printed bytes.Buffer
+		entry := client.Entry{Labels: expected.labels, Timestamp: expected.timestamp, Line: string(expected.line)}
+		requireError(t, client.NewLosslessPrinter(&printed).PrintResult(client.Result{Entries: []client.Entry{entry}}), "")
+		actual, err := new(rowParser).parseRow(printed.Bytes())
+		if err != nil || actual.timestamp != expected.timestamp || !bytes.Equal(actual.line, expected.line) || !slices.Equal(actual.labels, expected.labels) {
+			t.Fatalf("%q is printed as %q, which gives %+v, error %v", text, printed.Bytes(), actual, err)
+		}
+	})
+}
