@@ -47,6 +47,8 @@ func TestOneOfThreeNodesAnswersAndConfirmsSettings(t *testing.T) {
 	load.requireExactResults(t, 0)
 	cluster.runAdmin(t, "tenant", "set", "acme", "baseline_bytes_per_second=1MB").requireExit(0)
 	cluster.runAdmin(t, "ring").requireExit(0, "node-0 (in sync)")
+	cluster.runAdmin(t, "flush").requireExit(0)
+	cluster.runAdmin(t, "backup", "--to", cluster.getPrefix("backups").URL, "--bucket-credentials-file", cluster.CredentialsFile).requireExit(0)
 	cluster.getClient(t, 0, "acme").sendJSONPush(encodeJSONPush(newStream(labels{"app": "a"}, baseTime, "line"))).
 		requireStatus(http.StatusServiceUnavailable)
 

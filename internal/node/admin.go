@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 // noticesResponse holds the IDs of a node's notices.
 type noticesResponse struct {
 	IDs map[model.PartitionID]model.IDSet `cbor:"1,keyasint"`
+	inSyncResponse
 }
 
 const loadSampleDuration = 200 * time.Millisecond
@@ -42,14 +42,19 @@ func (s *services) registerIngesterMethods(server *transport.Server) {
 		if !s.ingester.IsReady() {
 			return nil, errCatchingUp
 		}
-		return nil, s.ingester.Flush(ctx)
+		response := s.newInSyncResponse()
+		if err := s.ingester.Flush(ctx); err != nil {
+			return nil, err
+		}
+		return transport.Marshal(response)
 	})
 	transport.HandleTyped(server, transport.MethodAbandonRecords, func(_ context.Context, partition model.PartitionID) (int, error) {
 		return s.ingester.AbandonDamagedRecords(partition), nil
 	})
 	transport.HandleTyped(server, transport.MethodReportNotices, s.reportNotices)
 	server.Handle(transport.MethodListNotices, func(context.Context, []byte) ([]byte, error) {
-		return transport.Marshal(noticesResponse{s.getNoticeIDs()})
+		inSync := s.newInSyncResponse()
+		return transport.Marshal(noticesResponse{s.getNoticeIDs(), inSync})
 	})
 }
 
@@ -91,10 +96,7 @@ func (s *services) FlushCluster(ctx context.Context) (admin.FlushResult, error) 
 	return s.flushReplicas(ctx, current)
 }
 
-var errDeclaredLost = errors.New("the replica was declared lost")
-
-// flushReplicas succeeds if two replicas of each partition flush, since an acknowledged record is on two. A lost replica
-// may lack what it has voted for, and a rebuilt ring does not name the partitions that absent nodes hold.
+// flushReplicas succeeds if a quorum of each partition flushes. A rebuilt ring does not name the partitions that absent nodes hold.
 func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin.FlushResult, error) {
 	responses, failures := s.callReplicas(ctx, current, transport.MethodFlush)
 	result := admin.FlushResult{FlushedNodeCount: len(responses), SkippedNodes: map[model.NodeID]string{}}
@@ -104,20 +106,7 @@ func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin
 	if err := current.CheckReadable(); err != nil {
 		return result, status.Errorf(status.Unavailable, "cannot confirm the flush: %w", err)
 	}
-	for _, partition := range current.Partitions {
-		var causes []error
-		for rank, id := range partition.Replicas {
-			if partition.Lost[rank] {
-				causes = append(causes, fmt.Errorf("%s: %w", id, errDeclaredLost))
-			} else if failures[id] != nil {
-				causes = append(causes, fmt.Errorf("%s: %w", id, failures[id]))
-			}
-		}
-		if model.ReplicaCount-len(causes) < model.QuorumSize {
-			return result, status.Errorf(status.Unavailable, "no quorum of partition %d flushed: %w", partition.ID, errors.Join(causes...))
-		}
-	}
-	return result, nil
+	return result, checkQuorums(ctx, current, responses, failures, "flushed", s.rings.CheckLatestStart)
 }
 
 // Compact implements api.Node. It flushes first, since only published lines can expire.

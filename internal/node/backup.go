@@ -7,7 +7,6 @@ import (
 
 	"ringlog/internal/admin"
 	"ringlog/internal/catalog"
-	"ringlog/internal/model"
 	"ringlog/internal/module"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
@@ -53,17 +52,9 @@ func (s *services) PublishCluster(ctx context.Context) error {
 // listNoticesOfQuorums is listNotices, but fails unless a quorum of each partition answers.
 func (s *services) listNoticesOfQuorums(ctx context.Context) (catalog.Level0Set, error) {
 	current := s.rings.Current()
-	responses, _ := s.callReplicas(ctx, current, transport.MethodListNotices)
-	for _, partition := range current.Partitions {
-		responseCount := 0
-		for _, id := range partition.Replicas {
-			if _, hasResponded := responses[id]; hasResponded {
-				responseCount++
-			}
-		}
-		if responseCount < model.QuorumSize {
-			return nil, status.Errorf(status.Unavailable, "no quorum of partition %d listed its flushed objects", partition.ID)
-		}
+	responses, failures := s.callReplicas(ctx, current, transport.MethodListNotices)
+	if err := checkQuorums(ctx, current, responses, failures, "listed its flushed objects", s.rings.CheckLatestStart); err != nil {
+		return nil, err
 	}
 	return mergeNotices(responses)
 }
