@@ -61,7 +61,7 @@ func (f *runFlags) addScenarioFlags() {
 
 func (f *runFlags) addWorkloadFlags() {
 	set, shape := f.set, &f.config.Workload
-	set.StringVar(&f.presetName, "workload", "mixed", "[varied-]mixed, [varied-]long, [varied-]bulk, wide, small or test-scale; sets the defaults of the next 9 flags")
+	set.StringVar(&f.presetName, "workload", "mixed", "[varied-]mixed, [varied-]long, [varied-]bulk, wide, small, test-scale or dense; sets the defaults of the next 9 flags")
 	set.IntVar(&shape.TenantCount, "tenants", 0, "number of tenants")
 	set.Float64Var(&shape.TenantSkew, "tenant-skew", 0, "Zipf exponent of the tenants' sizes")
 	set.IntVar(&shape.StreamCount, "streams", 0, "number of streams")
@@ -144,7 +144,7 @@ func (f *runFlags) buildConfig() (bench.Config, error) {
 	if err := f.applyMachineLimits(&config); err != nil {
 		return bench.Config{}, err
 	}
-	if config.Load.LinesPerSecond > 0 && config.Target.System == bench.SystemRinglog {
+	if config.Load.LinesPerSecond > 0 && config.Target.System == bench.SystemRinglog && !preset.IsWriteOnly {
 		setDefault(f.set, "read-rate", &config.Searches.ReadsPerSecond, openLoopSearches.ReadsPerSecond)
 		setDefault(f.set, "probe-rate", &config.Searches.ProbesPerSecond, openLoopSearches.ProbesPerSecond)
 		setDefault(f.set, "other-rate", &config.Searches.OthersPerSecond, openLoopSearches.OthersPerSecond)

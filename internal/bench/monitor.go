@@ -28,6 +28,7 @@ const (
 	bucketRangeReadsMetric   = bucketRequestsMetric + `{operation="` + string(bucket.OperationReadRange) + `"}`
 	bucketBytesMetric        = "ringlog_bucket_bytes_total"
 	bucketWrittenBytesMetric = bucketBytesMetric + `{operation="` + string(bucket.OperationPut) + `"}`
+	crossZoneBytesMetric     = "ringlog_rpc_cross_zone_bytes_total"
 	storedBytesMetric        = "ringlog_objstore_stored_bytes"
 )
 
@@ -41,7 +42,7 @@ const (
 // counterMetrics are the series that a usage sums over the servers and their restarts.
 var counterMetrics = []string{ruleOperationsMetric, ruleSuccessesMetric,
 	level0EntriesMetric, bucketRequestsMetric, bucketReadsMetric, bucketRangeReadsMetric,
-	bucketBytesMetric, bucketWrittenBytesMetric}
+	bucketBytesMetric, bucketWrittenBytesMetric, crossZoneBytesMetric}
 
 // fetchMetrics returns the sum of the series of each counter and gauge of server, under NAME for all of them and under
 // NAME{LABEL="VALUE"} for those with that label.

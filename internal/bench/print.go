@@ -225,6 +225,7 @@ func (r *Report) printSummary(table io.Writer) {
 		if stored := float64(r.StoredBytes); stored > 0 {
 			fmt.Fprintf(table, "storage\t%.1f stored bytes per line, %.3f of raw, %s\n", stored/lineCount, stored/rawBytes, humanize.Bytes(uint64(stored)))
 		}
+		r.printLineCosts(table, lineCount)
 		if r.Level0Entries > 0 {
 			fmt.Fprintf(table, "level 0\t%.3f copies per entry\n", float64(r.Level0Entries)/lineCount)
 		}

@@ -92,6 +92,8 @@ type Stage struct {
 	Name       string             `json:"name"`
 	Duration   time.Duration      `json:"duration"`
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
+	// Counters holds the increase of each of counterMetrics.
+	Counters map[string]float64 `json:"counters"`
 }
 
 // Verification is one completed check of the stored lines.

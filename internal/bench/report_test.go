@@ -30,7 +30,9 @@ func newGeneratorReport(generatorIndex int, latency time.Duration) *Report {
 		Cells: []Cell{cell}, ViolationCount: generatorIndex, CheckedAnswerCount: 5,
 		Config: Config{Window: 10 * time.Second, Workload: workload.Config{GeneratorCount: 2}}}
 	if generatorIndex == 0 {
-		report.Stages = []Stage{{"load", time.Second, map[string]float64{"node-0": 1, "objstore": 0.5}}, {"flush", time.Second, map[string]float64{"node-0": 0.5}}}
+		counters := map[string]float64{bucketRequestsMetric: 3, bucketBytesMetric: 15e5, bucketWrittenBytesMetric: 1e6, crossZoneBytesMetric: 4e5}
+		report.Stages = []Stage{{"load", time.Second, map[string]float64{"node-0": 1, "objstore": 0.5}, counters},
+			{"flush", time.Second, map[string]float64{"node-0": 0.5}, counters}}
 		report.StoredBytes, report.Level0Entries = 1e6, 2020
 	}
 	return report
@@ -62,6 +64,7 @@ func TestMergedReportsGiveTotals(t *testing.T) {
 	}
 	text := formatReport(t, merged, PrintOptions{ExcludedNodes: []int{1}})
 	for _, expected := range []string{"push quiet 1 0 0 0 0 10.0 10.0 10.0 10.0 100 lines/s", "1000 lines per CPU-second, 2.0 raw MB per CPU-second",
+		"nodes only 750.0 µs per line", "6 requests; 1000.0 bytes written and 500.0 read per line, 3.00 times", "between zones 400.0 bytes",
 		"500.0 stored bytes per line, 0.250 of raw", "1.010 copies per entry", "1 violations in 10 answers"} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("the report lacks %q:\n%s", expected, text)

@@ -90,7 +90,7 @@ func (r *run) runStage(ctx context.Context, s stage, previous usage) (current us
 			r.monitor.waitUntilIdle(ctx)
 		}
 		current = r.monitor.takeSample(ctx)
-		r.report.Stages = append(r.report.Stages, Stage{s.name, duration, current.getCPUSince(previous)})
+		r.report.Stages = append(r.report.Stages, Stage{s.name, duration, current.getCPUSince(previous), subtractValues(current.counters, previous.counters)})
 		r.report.PeakRSS = current.peakRSS
 		return nil
 	})

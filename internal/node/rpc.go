@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlog/internal/envelope"
+	"ringlog/internal/model"
 	"ringlog/internal/nodekey"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/keyring"
@@ -44,9 +45,14 @@ func (n *node) openRPC(s *services) error {
 	}
 	s.client = transport.NewClient(transport.ClientConfig{
 		ClusterID: s.cluster.GetRPCName(), Local: s.server, Versions: s.versions, TLS: tlsConfig,
-		Memory: s.memory, Logger: s.logger, Registerer: n.registry,
+		Memory: s.memory, Logger: s.logger, Registerer: n.registry, IsInOtherZone: s.isInOtherZone,
 	})
 	return nil
+}
+
+func (s *services) isInOtherZone(id model.NodeID) bool {
+	member, isListed := s.findNode(id)
+	return isListed && member.Zone != s.identity.Zone
 }
 
 // newAnonymousClient returns a client for the checks that precede the registration, when no peer knows this process's

@@ -45,6 +45,8 @@ type ClientConfig struct {
 	MaxQueueBytes int
 	// IdleTimeout is the least time for which an unused connection stays open. The default is one minute.
 	IdleTimeout time.Duration
+	// IsInOtherZone selects the peers whose messages count toward ringlog_rpc_cross_zone_bytes_total. It must not block.
+	IsInOtherZone func(model.NodeID) bool
 	// Dial replaces the TCP dialer, for fault injection.
 	Dial       func(ctx context.Context, address string) (net.Conn, error)
 	Logger     *slog.Logger
@@ -58,6 +60,7 @@ type Client struct {
 	openConnections prometheus.Gauge
 	failures        prometheus.Counter
 	queueRefusals   prometheus.Counter
+	crossZoneBytes  prometheus.Counter
 	loadObserver    atomic.Pointer[func(model.Peer, uint32)]
 
 	mutex sync.RWMutex
@@ -90,6 +93,8 @@ func NewClient(config ClientConfig) *Client {
 			Name: "ringlog_rpc_connection_failures_total", Help: "Outgoing RPC connections that failed or could not be opened."}),
 		queueRefusals: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_rpc_queue_refusals_total", Help: "Requests refused because a send queue was full."}),
+		crossZoneBytes: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "ringlog_rpc_cross_zone_bytes_total", Help: "Payload bytes of this node's requests to other zones, and of their replies."}),
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -230,8 +235,16 @@ func (c *Client) startRequest(r *request, parts [][]byte) (spaceAvailable <-chan
 	}
 	if err != nil {
 		r.fail(status.Unavailable, err)
+	} else if spaceAvailable == nil {
+		c.countPayloadBytes(r.peer, sumLengths(parts))
 	}
 	return spaceAvailable
+}
+
+func (c *Client) countPayloadBytes(peer model.Peer, byteCount int) {
+	if c.config.IsInOtherZone != nil && c.config.IsInOtherZone(peer.ID) {
+		c.crossZoneBytes.Add(float64(byteCount))
+	}
 }
 
 // getLink marks the link as used while it holds mutex, so removeIdleLinks keeps it for another IdleTimeout.

@@ -233,6 +233,7 @@ func (l *link) receiveFrame(reader *frameReader) error {
 	if err := reader.readPayload(payload); err != nil {
 		return err
 	}
+	l.client.countPayloadBytes(l.key.peer, len(payload))
 	if r := l.takeRequest(header.requestID); r != nil {
 		r.finish(decodeReply(header.kind, payload))
 	}

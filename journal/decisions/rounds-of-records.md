@@ -34,6 +34,27 @@ Three alternating runs on four shared cores, with the data in memory and every a
 - **Cutting at exact timestamps** would keep parts disjoint, but a push of 1 s then belongs to several parts. They compare hashes instead.
 - Each large tenant needs its own series of record IDs, or every ID set gets a range for each record.
 
+## They slowed the main job
+
+The comparison above used 6 nodes for 30 s. The incident mix on 12 nodes with a killed node, in three alternating runs on an idle machine with 32 cores:
+
+```sh
+ringlog-bench --workload test-scale --nodes 12 --rate 40000 --burst 10 --duration 90s --fault kill:3@45s+25s --exclude-nodes 3 \
+  --objstore-latency 20ms --skip-compaction --verify-each-stage=false --verify-lines 200000 --serve-arg=--deletion-delay=20s
+```
+
+| | 0d9a875 | 935cc03 |
+| --- | --- | --- |
+| p99 of the histogram, ms | 178 to 281 | **478 to 598** |
+| p99 of the common text | 153 to 277 | 160 to 368 |
+| p99 of the other incident searches | 111 to 221 | 193 to 344 |
+| p99 of pushes | 22 to 35 | 37 to 49 |
+| CPU seconds | 715 to 781 | 713 to 788 |
+| Final flush, s | 0.6 to 0.9 | **7 to 40** |
+
+Rounds of records cause much of that. In further runs, 935cc03 without offers had a histogram p99 of 300 to 317 ms instead of 383 to 447, a flush of 0.9 s,
+and 5% less CPU time.
+
 ## Ports that gained nothing
 
 | | Without | With | |

@@ -48,6 +48,8 @@ type Preset struct {
 	Config
 	LineCount      int
 	LinesPerSecond float64
+	// IsWriteOnly turns the default searches of an open loop off, so that its CPU time is that of the write path.
+	IsWriteOnly bool
 }
 
 var presets = map[string]Preset{
@@ -61,6 +63,8 @@ var presets = map[string]Preset{
 	"wide":         {Config: newConfig(ContentWide, 1, 1000, 650, 1000), LineCount: 4_000_000},
 	"small":        {Config: newConfig(ContentVaried, 30_000, 2_250_000, 365, 30), LinesPerSecond: 30_000},
 	"test-scale":   {Config: newConfig(ContentVaried, 300, 3_000_000, 1500, 120), LinesPerSecond: 40_000},
+	// The share of three of the 72 nodes of the production load.
+	"dense": {Config: newConfig(ContentVaried, 1250, 12_500_000, 1500, 120), LinesPerSecond: 165_000, IsWriteOnly: true},
 }
 
 func newConfig(content Content, tenantCount, streamCount, lineBytes, linesPerPush int) Config {
