@@ -47,7 +47,7 @@ func checkQuorums(ctx context.Context, current *ring.Ring, responses map[model.N
 		}
 		isSurvivor := func(id model.NodeID) bool {
 			var response inSyncResponse
-			if partition.IsLost() || transport.Unmarshal(responses[id], &response) != nil {
+			if partition.IsLost() || partition.Lost[partition.GetRank(id)] || transport.Unmarshal(responses[id], &response) != nil {
 				return false
 			}
 			member, _ := current.GetNode(id)
