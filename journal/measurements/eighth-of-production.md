@@ -5,3 +5,35 @@ One machine cannot answer it: the nodes need about 26 cores, and the generators 
 
 **Cluster.** Nine nodes of 8 cores with `--memory-limit 12GiB`, as in the review of 0d9a875; eight stores of 2 cores with 20 ms of latency, for their disks;
 four generators of 8 cores. The command was rehearsed on one machine with six nodes and 20,000 lines/s.
+
+```sh
+scripts/bench-machine ROLE INDEX ... --fault half-cpu:1@300+300 --fault kill:2@420+180 \
+    --serve-arg --memory-limit=12GiB --serve-arg --deletion-delay=60s -- --workload test-scale --seed 302 --tenants 3750 \
+    --streams 37500000 --rate 500000 --duration 600s --burst 10 --burst-tenant 10 --noise-start 120s --faulty-nodes 2 \
+    --follow-ready --verify-totals --verify-each-stage=false --skip-compaction --verify-lines 20000 --window 60s
+```
+
+Tenant 10 has 1% of the traffic. The incident searches are those of the largest tenant, at 57,000 lines/s. The machines are virtual, their traffic is tunneled,
+and each has 24 GB of free disk.
+
+## Run 1: the nodes of 935cc03
+
+The host took 20 to 50% of node 2's CPU time, and up to 24% of three other nodes'. 322M lines were acknowledged, and 36,535 answers were right.
+**The final counts timed out for three of the four generators**, so only 937 tenants were counted. 99 pushes of the burst were refused.
+
+| Range of the minutes | 1 to 5 | 6 and 7: half a CPU | 8 to 10: also a killed node |
+| --- | --- | --- | --- |
+| Push p99 of the other tenants | 279 to 1,207 ms | 199 to 216 ms | 279 to 302 ms |
+| Common text, p50 | 308 to 414 ms | 243 to 258 ms | 0.3 to 6.8 s |
+| Histogram, p50 | 290 to 558 ms | 0.5 to 1.3 s | 1.4 to 8.6 s |
+| Histogram, p99 | 0.9 to 2.6 s | 2.2 to 4.6 s | 3.5 to 44 s, with 429s |
+| Other tenants' searches, p99 | 1.1 to 1.4 s | 0.8 s | 0.9 to 1.7 s |
+| Cores, with the stores | 29 to 32 | 32 to 35 | 35 to 39 |
+
+- **Rounds of records did harm at this scale.** 296M lines still went through level 0. 10,030 rounds failed, most by their timeout, while up to 358 tasks of rounds waited for memory.
+  A round took 3 s at first, and 10 to 40 s later.
+- The nodes wrote 248 GB to the bucket, and read 356 GB apart from searches.
+- **Searches read ever more from the bucket** once the disk caches were full, at 5 GB a node: 8 GB in the first six minutes, and 68 GB in the last four.
+  They were charged 2.5 TB of lines.
+- A metric query had 39 tasks at first, and 140 in the ninth minute.
+- At second 200, the plain encoding of records, level 0 and publications took 24% of the CPU time, searches 11%, and system calls 13%.
