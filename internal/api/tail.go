@@ -140,6 +140,7 @@ func (s *server) runTail(request *http.Request, connection *websocket.Conn, outp
 
 	isCategorized := requestsCategorizedLabels(request)
 	isResumable := request.URL.Query().Has(resumeParameter)
+	opened.Disconnect = endConnection
 	err := opened.Run(ctx, func(message tail.Message) error {
 		writeContext, cancelWrite := context.WithTimeout(connectionContext, tailWriteTimeout)
 		defer cancelWrite()

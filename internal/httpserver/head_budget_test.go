@@ -17,7 +17,7 @@ func TestHTTP2BodiesThatPrecedeTheirHandlersKeepTheirConnections(t *testing.T) {
 	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: testRequestLimit * memoryBytesPerConnection, Logger: discardLogger})
 	requireNoError(t, err)
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// The delay represents a busy scheduler. The streams' windows sum to 8 times the budget for heads.
+		// The delay represents a busy scheduler. The bodies sum to 8 times the budget for heads.
 		time.Sleep(50 * time.Millisecond)
 		if AdmitTenant(request.Context(), "tenant") != nil {
 			writer.WriteHeader(http.StatusTooManyRequests)
@@ -31,7 +31,7 @@ func TestHTTP2BodiesThatPrecedeTheirHandlersKeepTheirConnections(t *testing.T) {
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		for range streamCount {
 			group.Go(func() error {
-				response, err := (&http.Client{Transport: transport}).Post("http://"+listener.Addr().String(), "text/plain", strings.NewReader(strings.Repeat("x", 100_000)))
+				response, err := (&http.Client{Transport: transport}).Post("http://"+listener.Addr().String(), "text/plain", strings.NewReader(strings.Repeat("x", bodyBytesPerWeight)))
 				if err != nil {
 					return err
 				}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// memoryBytesPerConnection is the part of the memory limit that admits one connection.
+	// memoryBytesPerConnection is the part of the memory limit that admits one request, and one connection without TLS.
 	memoryBytesPerConnection = 128 << 10
 	// These are the buffers and goroutine stacks that an HTTP/2 connection keeps between its requests.
 	cleartextConnectionBytes, encryptedConnectionBytes = 48 << 10, 96 << 10
@@ -111,7 +111,7 @@ func getFileLimit() int64 {
 }
 
 func (l *limitedListener) getConnectionLimit() int {
-	return int(max(1, min(l.maxByMemory, l.getFileLimit()/2)))
+	return int(max(1, min(l.maxByMemory*cleartextConnectionBytes/l.connectionBytes, l.getFileLimit()/2)))
 }
 
 // Accept implements net.Listener.

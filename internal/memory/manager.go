@@ -49,6 +49,7 @@ type Manager struct {
 	// freeUnprotectedBytes is the shared pool and the reserves of all classes, less their use and all overcommits.
 	freeUnprotectedBytes           int64
 	reservedBytes, overcommitBytes int64
+	overflows                      [overflowClassCount]overflowState
 }
 
 type classState struct {
@@ -72,6 +73,9 @@ func NewManager(limitBytes int64) *Manager {
 			freeBytes: m.getShare(share.reserve), freeProtectedBytes: m.getShare(share.protected),
 			pending: map[*fairqueue.Waiter]*Reservation{},
 		}
+	}
+	for class := range m.overflows {
+		m.overflows[class].tenantBytes = map[string]int64{}
 	}
 	return m
 }
@@ -141,17 +145,16 @@ func (m *Manager) TryReserve(request Request) (_ *Reservation, isGranted bool) {
 	return reservation, reservation.TryGrow(request.Bytes)
 }
 
-// AddUnreservedBytes counts size bytes, or stops counting them if size is negative, that their owner bounds by a quota of its own
-// because it can neither wait for them nor do without them.
-func (m *Manager) AddUnreservedBytes(size int64) {
+// AddUnreservedBytes records deltaBytes of memory outside reservations, and resizes the cache. It never blocks. The caller enforces
+// its own limit; one that can wait uses AcquireOverflow instead.
+func (m *Manager) AddUnreservedBytes(deltaBytes int64) {
 	if m == nil {
 		return
 	}
 	defer m.store.applyCapacity()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.store.unreservedBytes += size
-	m.store.setUnreservedBytes(m.GetBudgetBytes() - m.reservedBytes)
+	m.addUnreservedBytes(deltaBytes)
 }
 
 // GetUsage returns the reserved bytes and the number of waiters of class.
@@ -189,7 +192,24 @@ func (m *Manager) IsDelayingOthers(tenant string) bool {
 	return false
 }
 
+// IsDelayingOtherTails reports whether tenant holds memory of the class Tail for which another tenant waits within its own limit.
+func (m *Manager) IsDelayingOtherTails(tenant string) bool {
+	if m == nil {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	queue := &m.classes[Tail].queue
+	holder, next := queue.FindTenant(tenant), queue.GetNext()
+	return holder.GetHeldWeight() > 0 && next != nil && next.Tenant != holder && next.GetTotalWeight() <= m.GetIsolatedBytes(Tail)
+}
+
 // The remaining methods require m.mutex.
+
+func (m *Manager) addUnreservedBytes(deltaBytes int64) {
+	m.store.unreservedBytes += deltaBytes
+	m.store.setUnreservedBytes(m.GetBudgetBytes() - m.reservedBytes)
+}
 
 // waitForBytes adds size bytes to reservation. It unlocks m.mutex while it waits.
 func (m *Manager) waitForBytes(ctx context.Context, reservation *Reservation, size, priority int64) error {

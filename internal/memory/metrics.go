@@ -12,6 +12,7 @@ func (m *Manager) RegisterMetrics(registerer prometheus.Registerer) {
 		promauto.With(registerer).NewGaugeFunc(options, func() float64 { return float64(getValue()) })
 	}
 	registerGauge("cache_bytes", "Size of the node's memory cache.", nil, m.GetCacheBytes)
+	registerGauge("overflow_bytes", "Memory that tasks hold in the overflow pool, beyond their reservations.", nil, m.GetOverflowBytes)
 	for class := range classCount {
 		labels := prometheus.Labels{"class": class.String()}
 		registerGauge("reserved_bytes", "Memory that tasks have reserved.", labels, func() int64 {

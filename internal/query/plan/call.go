@@ -42,7 +42,6 @@ type outcome[Parameters, Result any] struct {
 	// response is nil once it is decoded to reply. Until then, indexes has sectionCount sections, and then all records.
 	response     []byte
 	sectionCount int
-	decodedBytes int64
 	// missingIndex is the index in Job.Sources of one of reply.MissingRecords, if there are any.
 	missingIndex int
 }
@@ -127,7 +126,7 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 			return attemptCount > 1 && s.durations.isLate(elapsed-hedgeDelay-fetchTime, weight)
 		},
 		IsRetryable: func(err error) bool {
-			return status.GetCode(err) != status.InvalidArgument && (attemptCount > 1 || isNewlyUnreachable())
+			return status.GetCode(err) != status.InvalidArgument && !s.query.result.IsRestartError(err) && (attemptCount > 1 || isNewlyUnreachable())
 		},
 	}, func(ctx context.Context, attempt int) (outcomes []*outcome[Parameters, Result], err error) {
 		if attempt == 0 {
@@ -188,13 +187,18 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 }
 
 // receiveResponse decodes response at once, or leaves that to collectOutcomes, which decodes one at a time. Each reply may
-// be as large as a whole result, and only what is collected is reserved.
+// be as large as a whole result. Decoding makes copies, so a query whose result does not fit now must find that out first.
 func (s *scatter[Parameters, Result]) receiveResponse(finished *outcome[Parameters, Result], response []byte) error {
 	size, err := wire.MeasureDecodedBytes(response)
 	if err != nil {
 		return err
 	}
-	finished.response, finished.decodedBytes = response, size
+	if size > maxEagerReplyBytes {
+		if err := s.query.ReserveWorkingMemory(max(size, int64(len(response)))); err != nil {
+			return err
+		}
+	}
+	finished.response = response
 	if s.receivedBytes.Add(size) > maxEagerReplyBytes {
 		return nil
 	}

@@ -77,8 +77,6 @@ type Coordinator struct {
 	snapshots *snapshot.Reader
 	// taskLatency has the durations of the batches of all queries.
 	taskLatency peer.Latency
-	// listQuota is described in list_memory.go.
-	listQuota *listQuota
 
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec
@@ -95,8 +93,7 @@ func NewCoordinator(config Config) *Coordinator {
 		return prometheus.CounterOpts{Name: "ringlog_querier_" + name, Help: help}
 	}
 	return &Coordinator{
-		config:    config,
-		listQuota: newListQuota(getListQuotaBytes(config.Memory), getListAllowanceBytes(config.Memory)),
+		config: config,
 		snapshots: snapshot.NewReader(snapshot.Config{
 			Catalog: config.Catalog, Logger: cmp.Or(config.Logger, slog.Default()),
 			CountReplan: factory.NewCounter(describe("replans_total", "Snapshots taken because a source had disappeared.")).Inc,

@@ -2,6 +2,8 @@ package plan
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -11,8 +13,10 @@ import (
 )
 
 // A large reservation of memory.Listing needs the shared pool, which a result may hold, even that of the same query. The lists
-// of objects, and the lists of records of a query that has a result, therefore use a quota of their own, which shrinks the cache.
-// A query that holds a result or some of the quota never waits for memory.Listing, and it releases its quota before it waits for more.
+// of objects, and the lists of records of a query that has a result, therefore use memory.ListOverflow. A query that holds a result
+// or an overflow never waits for memory.Listing, and it releases its overflow before it waits for more.
+
+var errPreempted = errors.New("the query must restart, because another tenant needs the memory of its lists")
 
 const (
 	// A query lists one record or object for each budgetBytesPerUnaccountedSource of the node's memory without a reservation.
@@ -22,16 +26,9 @@ const (
 	listedObjectBytes = 1 << 10
 	// replanHeadroomDivisor sizes the room for a replan, which finds a few more objects and should not wait again.
 	replanHeadroomDivisor = 16
+	// recordOverflowDelay is how long a list of records waits for memory.Listing alone.
+	recordOverflowDelay = 10 * time.Millisecond
 )
-
-// getListQuotaBytes returns a quarter of the memory limit.
-func getListQuotaBytes(manager *memory.Manager) int64 { return manager.GetBudgetBytes() / 5 * 2 }
-
-// getListAllowanceBytes returns what a tenant may hold beyond the quota: half the quota, and the headroom of reserveObjects.
-func getListAllowanceBytes(manager *memory.Manager) int64 {
-	size := getListQuotaBytes(manager) / 2
-	return size + size/replanHeadroomDivisor
-}
 
 func getUnaccountedSourceCount(manager *memory.Manager) int64 {
 	return manager.GetBudgetBytes() / budgetBytesPerUnaccountedSource
@@ -43,9 +40,9 @@ type listMemory struct {
 	// The query may list maxRecordCount records and maxObjectCount objects.
 	maxRecordCount int
 	maxObjectCount int64
-	// quotaBytes is its part of Coordinator.listQuota, of which recordQuotaBytes is for records.
-	quotaBytes, recordQuotaBytes int64
-	grant                        *listGrant
+	// recordOverflowBytes is the part of overflow that is for records.
+	overflow            *memory.Overflow
+	recordOverflowBytes int64
 }
 
 // reserveRecords waits for the memory of count records.
@@ -55,21 +52,35 @@ func (q *Query) reserveRecords(ctx context.Context, count int) (err error) {
 	// More records arrive during the wait.
 	lists.maxRecordCount = count + count/4
 	size := int64(lists.maxRecordCount) * listedRecordBytes
-	if q.result.GetBytes() == 0 && lists.quotaBytes == 0 {
-		lists.reservation, err = manager.Reserve(ctx, memory.Request{Class: memory.Listing, Tenant: q.tenant, Bytes: size, Priority: size})
-		return err
+	if q.result.GetBytes() == 0 && lists.maxObjectCount == 0 {
+		return q.waitForRecordMemory(ctx, size)
 	}
 	var isGranted bool
 	if lists.reservation, isGranted = manager.TryReserve(memory.Request{Class: memory.Listing, Tenant: q.tenant, Bytes: size}); isGranted {
 		return nil
 	}
-	lists.recordQuotaBytes = size
-	return q.acquireListQuota(ctx)
+	lists.recordOverflowBytes = size
+	return q.acquireListOverflow(ctx)
+}
+
+// waitForRecordMemory takes size bytes of memory.Listing or of the overflow pool, whichever has them first.
+func (q *Query) waitForRecordMemory(ctx context.Context, size int64) (err error) {
+	manager, lists := q.coordinator.config.Memory, &q.lists
+	lists.overflow.Release()
+	lists.reservation, lists.recordOverflowBytes = manager.NewReservation(memory.Listing, q.tenant), 0
+	reservedBytes := min(size, manager.GetMaxBytes(memory.Listing))
+	if size > manager.GetOverflowCapacityBytes(memory.ListOverflow) {
+		return lists.reservation.Grow(ctx, reservedBytes, size)
+	}
+	request := memory.OverflowRequest{Class: memory.ListOverflow, Tenant: q.tenant, Bytes: size}
+	lists.overflow, err = lists.reservation.GrowOrOverflow(ctx, reservedBytes, size, request, recordOverflowDelay)
+	lists.recordOverflowBytes = lists.overflow.GetBytes()
+	return err
 }
 
 func (q *Query) newObjectBudget() *snapshot.ObjectBudget {
 	manager := q.coordinator.config.Memory
-	maxCount := getListQuotaBytes(manager) / listedObjectBytes
+	maxCount := manager.GetOverflowCapacityBytes(memory.ListOverflow) / listedObjectBytes
 	return &snapshot.ObjectBudget{
 		Reserve: q.reserveObjects, UnaccountedCount: getUnaccountedSourceCount(manager), MaxEstimatedCount: maxCount / 2, MaxCount: maxCount,
 	}
@@ -77,40 +88,32 @@ func (q *Query) newObjectBudget() *snapshot.ObjectBudget {
 
 // reserveObjects waits for the memory of count objects, or refuses a query for which the node can never have it.
 func (q *Query) reserveObjects(ctx context.Context, count int64) error {
-	quotaBytes := getListQuotaBytes(q.coordinator.config.Memory)
-	if maxCount := quotaBytes / listedObjectBytes; count > maxCount {
+	capacityBytes := q.coordinator.config.Memory.GetOverflowCapacityBytes(memory.ListOverflow)
+	if maxCount := capacityBytes / listedObjectBytes; count > maxCount {
 		return status.Errorf(status.InvalidArgument, "the time range has about %d objects, but a query may list %d, in %s of memory; "+
-			"shorten the range, or raise the node's memory limit", count, maxCount, humanize.IBytes(uint64(quotaBytes)))
+			"shorten the range, or raise the node's memory limit", count, maxCount, humanize.IBytes(uint64(capacityBytes)))
 	}
 	if count <= q.lists.maxObjectCount {
 		return nil
 	}
 	q.lists.maxObjectCount = count + count/replanHeadroomDivisor
-	return q.acquireListQuota(ctx)
+	return q.acquireListOverflow(ctx)
 }
 
-func (q *Query) acquireListQuota(ctx context.Context) (err error) {
-	q.releaseListQuota()
-	manager := q.coordinator.config.Memory
-	size := min(q.lists.recordQuotaBytes+q.lists.maxObjectCount*listedObjectBytes, getListQuotaBytes(manager))
-	if q.lists.grant, err = q.coordinator.listQuota.acquireBytes(ctx, q.tenant, size); err != nil {
-		return err
+func (q *Query) acquireListOverflow(ctx context.Context) (err error) {
+	manager, lists := q.coordinator.config.Memory, &q.lists
+	lists.overflow.Release()
+	size := min(lists.recordOverflowBytes+lists.maxObjectCount*listedObjectBytes, manager.GetOverflowCapacityBytes(memory.ListOverflow))
+	request := memory.OverflowRequest{Class: memory.ListOverflow, Tenant: q.tenant, Bytes: size}
+	if lists.maxObjectCount > 0 {
+		request.Preempt = q.preempt
 	}
-	q.lists.quotaBytes = size
-	manager.AddUnreservedBytes(size)
-	return nil
-}
-
-func (q *Query) releaseListQuota() {
-	if size := q.lists.quotaBytes; size > 0 {
-		q.coordinator.config.Memory.AddUnreservedBytes(-size)
-		q.coordinator.listQuota.releaseGrant(q.lists.grant)
-		q.lists.quotaBytes = 0
-	}
+	lists.overflow, err = manager.AcquireOverflow(ctx, request)
+	return err
 }
 
 func (q *Query) releaseListing() {
 	q.lists.reservation.Release()
-	q.releaseListQuota()
+	q.lists.overflow.Release()
 	q.lists = listMemory{}
 }

@@ -25,8 +25,8 @@ func TestQueryWithALargeResultListsABacklog(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
-		if quota := coordinator.listQuota; quota.sharedBytes != 0 || len(quota.tenantBytes) != 0 {
-			t.Error("the query has not released its quota")
+		if manager.GetOverflowBytes() != 0 {
+			t.Error("the query has not released its overflow")
 		}
 	})
 }

@@ -39,6 +39,8 @@ type Query struct {
 	startTime     time.Time
 	result        *memory.Reservation
 	lists         listMemory
+	// preempt cancels the current attempt, which then restarts.
+	preempt func()
 
 	// mutex guards the remaining fields.
 	mutex      sync.Mutex
@@ -57,8 +59,13 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 	}()
 	manager := q.coordinator.config.Memory
 	return manager.RunWithRestart(ctx, memory.Request{Class: class, Tenant: q.tenant}, func(result *memory.Reservation) error {
-		q.result = result
-		err := execute(ctx, q)
+		// The end of ctx releases attemptContext.
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		q.result, q.preempt = result, func() { cancel(errPreempted) }
+		err := execute(attemptContext, q)
+		if err != nil && errors.Is(context.Cause(attemptContext), errPreempted) {
+			err = result.NewRestartError(0, 0)
+		}
 		manager.AddUnreservedBytes(-q.overcommitBytes)
 		q.overcommitBytes = 0
 		if result.IsRestartError(err) {

@@ -180,12 +180,6 @@ func (s *scatter[Parameters, Result]) collectOutcomes(outcomes []*outcome[Parame
 	defer s.mutex.Unlock()
 	for position, finished := range outcomes {
 		outcomes[position] = nil // Only one of the results stays in memory.
-		if finished.decodedBytes > maxEagerReplyBytes {
-			// Decoding makes copies, so a query whose result does not fit now must find that out first.
-			if err := s.query.ReserveWorkingMemory(finished.decodedBytes); err != nil {
-				return err
-			}
-		}
 		if err := s.decodeReply(finished); err != nil {
 			return err
 		}

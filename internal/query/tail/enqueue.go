@@ -18,7 +18,7 @@ import (
 // extends it, so that the tail drops nothing while it catches up.
 const backpressurePeriod = 2 * maxClientWait
 
-// entryMemoryTimeout bounds the waits of a poll for the memory of entries of over maxUnreservedEntryBytes. Other tails hold it until their
+// entryMemoryTimeout bounds the waits of a poll for the memory of oversized entries. Other tails hold it until their
 // clients have read such entries.
 const entryMemoryTimeout = 10 * time.Second
 
@@ -139,7 +139,7 @@ func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGra
 	p.tail.queue.readSignal.Notify()
 	// Tails that hold a backlog or a list of objects would otherwise wait for each other.
 	canOvercommit := p.neverDrops || p.tail.objectReservation.GetBytes() > 0
-	isGranted = next.waitForGrant(waitContext, canOvercommit)
+	isGranted = next.waitForGrant(waitContext, p.tail.tenant, canOvercommit)
 	p.lacksMemory = !isGranted
 	if !isGranted && p.neverDrops {
 		return false, cmp.Or(context.Cause(ctx), status.Errorf(status.Unavailable, "this node's tails have no memory for an entry of %d bytes", next.requiredBytes))
@@ -155,7 +155,7 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 		// A tail has no end, so now advances with each batch of entries.
 		t.processor = t.query.WithCurrentTime(t.service.querier.Clock.Now().UnixNano()).Log.NewProcessor()
 	}
-	next := &entryMemory{service: t.service}
+	next := &entryMemory{}
 	defer next.Release()
 	for unreservedBytes := 0; len(entries) > 0 && p.waitForSpace(ctx, unreservedBytes); {
 		request := sched.Request{Class: sched.Search, Tenant: t.tenant, Priority: time.Now().UnixNano()}
@@ -178,7 +178,7 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 		if unreservedBytes = missing.unreservedBytes; needsSpace {
 			continue
 		}
-		// This is not RunWithRestart, because the wait may also end with an overcommit or a dropped entry.
+		// This is not RunWithRestart, because the wait may also end with an overflow or a dropped entry.
 		if next.reservation.IsRestartError(err) {
 			var isGranted bool
 			if isGranted, err = p.waitForEntryMemory(ctx, next); err == nil && !isGranted {
@@ -204,8 +204,10 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, appliedDeletions model.Dele
 	// Open has reserved the lines of the backlog. A second reservation would take the memory of tails that open meanwhile.
 	var backlogBytes int64
 	if t.backlog != nil {
-		backlogBytes = min(int64(len(stored.Line)), maxQueueBytes)
+		backlogBytes = int64(min(len(stored.Line), t.queue.maxEntryBytes))
 	}
+	// A larger entry is oversized: it does not fit beside a queue that is nearly full.
+	maxUnreservedEntryBytes := int64(t.queue.maxUnreservedBytes - t.queue.maxEntryBytes)
 	if size := int64(estimateEntryBytes(&entry)); size > maxUnreservedEntryBytes+backlogBytes {
 		if next.reservation == nil {
 			next.reservation = t.service.memory.NewReservation(memory.Tail, t.tenant)
@@ -216,7 +218,7 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, appliedDeletions model.Dele
 			next.Release()
 			return next.reservation.NewRestartError(next.requiredBytes, 0)
 		}
-		reservation = &entryMemory{service: t.service}
+		reservation = &entryMemory{}
 		*reservation, *next = *next, *reservation
 	} else if unreservedBytes := int(size - backlogBytes); !t.queue.hasSpace(unreservedBytes) {
 		return spaceError{unreservedBytes}

@@ -2,62 +2,60 @@ package tail
 
 import (
 	"context"
-	"sync"
 
 	"ringlog/internal/memory"
+	"ringlog/internal/wait"
 )
 
-// entryMemory is the memory of an entry of over maxUnreservedEntryBytes. A nil *entryMemory holds nothing.
+// entryMemory is the memory of an oversized entry. A nil *entryMemory holds nothing.
 type entryMemory struct {
-	service       *Service
 	reservation   *memory.Reservation
 	requiredBytes int64
-	// overcommitBytes is positive while the entry holds service.overcommit instead of the reservation.
-	overcommitBytes int64
+	// overflow, unless it is nil, replaces the reservation. Its holder waits for no other tail, so tails that hold all of
+	// memory.Tail still send their entries.
+	overflow *memory.Overflow
 }
 
 // tryAcquire reports whether the entry has requiredBytes. It never blocks.
 func (m *entryMemory) tryAcquire() bool {
-	return m.overcommitBytes > 0 || m.reservation.TryGrow(m.requiredBytes)
+	return m.overflow != nil || m.reservation.TryGrow(m.requiredBytes)
 }
 
-// waitForGrant reports whether the entry got requiredBytes before ctx ended. With canOvercommit, it takes service.overcommit if
-// that is free first.
-func (m *entryMemory) waitForGrant(ctx context.Context, canOvercommit bool) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	var waiter sync.WaitGroup
+// waitForGrant reports whether the entry got requiredBytes before ctx ended.
+func (m *entryMemory) waitForGrant(ctx context.Context, tenant string, canOvercommit bool) bool {
+	var err error
 	if canOvercommit {
-		waiter.Go(func() {
-			select {
-			case m.service.overcommit <- struct{}{}:
-				m.overcommitBytes = max(m.requiredBytes, maxQueueBytes)
-				m.service.memory.AddUnreservedBytes(m.overcommitBytes)
-				cancel()
-			case <-ctx.Done():
-			}
-		})
+		request := memory.OverflowRequest{Class: memory.TailOverflow, Tenant: tenant, Bytes: m.requiredBytes}
+		m.overflow, err = m.reservation.GrowOrOverflow(ctx, m.requiredBytes, 0, request, 0)
+	} else {
+		err = m.reservation.Grow(ctx, m.requiredBytes, 0)
 	}
-	isReserved := m.reservation.Grow(ctx, m.requiredBytes, 0) == nil
-	cancel()
-	waiter.Wait()
-	if isReserved {
-		m.releaseOvercommit()
-	}
-	return isReserved || m.overcommitBytes > 0
-}
-
-func (m *entryMemory) releaseOvercommit() {
-	if m.overcommitBytes > 0 {
-		m.service.memory.AddUnreservedBytes(-m.overcommitBytes)
-		m.overcommitBytes = 0
-		<-m.service.overcommit
-	}
+	return err == nil
 }
 
 // Release frees the memory. Further calls do nothing.
 func (m *entryMemory) Release() {
 	if m != nil {
 		m.reservation.Release()
-		m.releaseOvercommit()
+		m.overflow.Release()
+		m.overflow = nil
 	}
+}
+
+// sendMessage calls send. If the client takes over maxClientWait for an oversized entry, it calls t.Disconnect as soon as the tail
+// of another tenant waits for that memory.
+func (t *Tail) sendMessage(ctx context.Context, message Message, send func(Message) error) error {
+	if message.reservation != nil && t.Disconnect != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			for delay := maxClientWait; wait.Sleep(ctx, delay); delay = pollInterval {
+				if t.service.memory.IsDelayingOtherTails(t.tenant) {
+					t.Disconnect()
+					return
+				}
+			}
+		}()
+	}
+	return send(message)
 }

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
@@ -40,6 +39,7 @@ func startWideTail(t *testing.T, service *Service, tenant string, readTime time.
 		return batch, nil
 	}})
 	ctx, cancel := context.WithCancel(t.Context())
+	opened.Disconnect = cancel
 	started := &wideTail{stop: func() { cancel(); synctest.Wait() }}
 	go func() {
 		defer opened.Close()
@@ -108,7 +108,7 @@ func TestWaitsForEntryMemoryShareOneTimeoutInAPoll(t *testing.T) {
 				t.Fatal("the memory for tails is not free")
 			}
 			time.AfterFunc(entryMemoryTimeout*2/3, holder.Release)
-			next := &entryMemory{service: service, reservation: manager.NewReservation(memory.Tail, "a"), requiredBytes: entryBytes}
+			next := &entryMemory{reservation: manager.NewReservation(memory.Tail, "a"), requiredBytes: entryBytes}
 			if isGranted, err := current.waitForEntryMemory(t.Context(), next); isGranted != expectedIsGranted || err != nil {
 				t.Errorf("entry %d: isGranted is %t with the error %v, expected %t", index, isGranted, err, expectedIsGranted)
 			}
@@ -133,12 +133,9 @@ func TestStalledTailsOfSeveralTenantsMakeNoOtherTailDropEntries(t *testing.T) {
 			time.Sleep(2 * entryMemoryTimeout)
 			synctest.Wait()
 		}
-		knownbug.Expect(t, "Slow tails make other tails drop very wide entries", func() error {
-			if last.droppedCount > 0 {
-				return fmt.Errorf("the tail with a fast client dropped %d entries", last.droppedCount)
-			}
-			return nil
-		})
+		if last.sentCount != 3 {
+			t.Errorf("the tail with a fast client sent %d entries and dropped %d", last.sentCount, last.droppedCount)
+		}
 	})
 }
 
@@ -246,17 +243,14 @@ func TestStalledTailsStayWithinTheirMemoryOnASmallNode(t *testing.T) {
 		}
 		time.Sleep(2 * entryMemoryTimeout)
 		synctest.Wait()
-		knownbug.Expect(t, "Stalled tails can take a small node past its memory limit", func() error {
-			heldBytes := 0
-			for _, stalled := range tails {
-				stalled.tail.queue.mutex.Lock()
-				heldBytes += lineBytes * (stalled.sentCount + len(stalled.tail.queue.entries))
-				stalled.tail.queue.mutex.Unlock()
-			}
-			if reservedBytes, _ := manager.GetUsage(memory.Tail); int64(heldBytes)-reservedBytes > memoryBytes {
-				return fmt.Errorf("the tails hold %d bytes and reserve %d; expected at most %d without a reservation", heldBytes, reservedBytes, memoryBytes)
-			}
-			return nil
-		})
+		heldBytes := 0
+		for _, stalled := range tails {
+			stalled.tail.queue.mutex.Lock()
+			heldBytes += lineBytes * (stalled.sentCount + len(stalled.tail.queue.entries))
+			stalled.tail.queue.mutex.Unlock()
+		}
+		if reservedBytes, _ := manager.GetUsage(memory.Tail); int64(heldBytes)-reservedBytes > memoryBytes {
+			t.Errorf("the tails hold %d bytes and reserve %d; expected at most %d without a reservation", heldBytes, reservedBytes, memoryBytes)
+		}
 	})
 }

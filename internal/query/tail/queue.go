@@ -15,14 +15,8 @@ import (
 )
 
 const (
-	// maxQueueBytes bounds the entries that wait for the client, and maxDroppedBytes the unsent reports of drops.
-	maxQueueBytes   = 1 << 20
+	// maxDroppedBytes bounds the unsent reports of drops.
 	maxDroppedBytes = 2 << 20
-	// maxUnreservedBytes bounds the entries of the queue and of the message that is being sent, apart from those with a
-	// reservation. Entries within maxQueueBytes reach it too, since the last one of each may exceed maxQueueBytes.
-	maxUnreservedBytes = 4 * maxQueueBytes
-	// maxUnreservedEntryBytes is the largest entry that fits within maxUnreservedBytes beside a queue that is not full.
-	maxUnreservedEntryBytes = maxUnreservedBytes - maxQueueBytes
 	// maxDroppedPerMessage bounds the entries that one message reports as dropped.
 	maxDroppedPerMessage = 1000
 	// entryOverheadBytes approximates the memory of an entry beyond its line and labels.
@@ -49,7 +43,7 @@ type Message struct {
 	Position int64
 	// Cursor is the Request.ResumeFrom that continues after this message.
 	Cursor string
-	// reservation is that of an entry of over maxUnreservedEntryBytes, or nil.
+	// reservation is that of an oversized entry, or nil.
 	reservation *entryMemory
 }
 
@@ -84,6 +78,9 @@ type queue struct {
 	// delay is how long an entry waits for others with earlier timestamps, while the queue is not full.
 	delay             time.Duration
 	reportsIdentities bool
+	// The queue is full at maxEntryBytes. maxUnreservedBytes bounds its entries and those of the message that is being sent, apart from
+	// oversized ones. Small entries reach it too, since the last one of each may exceed maxEntryBytes.
+	maxEntryBytes, maxUnreservedBytes int
 	// readSignal wakes the sender of messages, and writeSignal the goroutine that waits for space.
 	readSignal, writeSignal wait.Signal
 
@@ -93,7 +90,7 @@ type queue struct {
 	entryBytes int
 	// sendingBytes is at least the size of the unreserved entries of the last message, until finishSend.
 	sendingBytes int
-	// reservation is that of the last entry, if it exceeds maxUnreservedEntryBytes. The queue is then full, and the next message takes all.
+	// reservation is that of the last entry, if it is oversized. The queue is then full, and the next message takes all.
 	reservation *entryMemory
 	// dropped holds reports without Labels, by stream key.
 	dropped      map[string]*DroppedStream
@@ -103,10 +100,10 @@ type queue struct {
 	heartbeatTime          time.Time
 }
 
-func newQueue(delay time.Duration, reportsIdentities bool) *queue {
+func newQueue(delay time.Duration, reportsIdentities bool, maxUnreservedBytes int) *queue {
 	return &queue{
 		delay: delay, reportsIdentities: reportsIdentities, readSignal: wait.NewSignal(), writeSignal: wait.NewSignal(),
-		dropped: map[string]*DroppedStream{},
+		dropped: map[string]*DroppedStream{}, maxEntryBytes: maxUnreservedBytes / 4, maxUnreservedBytes: maxUnreservedBytes,
 	}
 }
 
@@ -118,7 +115,7 @@ func estimateEntryBytes(entry *logql.Entry) int {
 func (q *queue) hasSpace(unreservedBytes int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.entryBytes < maxQueueBytes && q.sendingBytes+q.entryBytes+unreservedBytes <= maxUnreservedBytes
+	return q.entryBytes < q.maxEntryBytes && q.sendingBytes+q.entryBytes+unreservedBytes <= q.maxUnreservedBytes
 }
 
 // finishSend frees the space and the reservation of message.
@@ -207,7 +204,7 @@ func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 	message.Entries, message.Copies = q.takeDueEntries(isFinal)
 	q.sendingBytes = queuedBytes - q.entryBytes
 	if q.reservation != nil {
-		q.sendingBytes = maxQueueBytes
+		q.sendingBytes = q.maxEntryBytes
 	}
 	message.reservation, q.reservation = q.reservation, nil
 	message.Dropped = q.takeDropped()
@@ -231,7 +228,7 @@ func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry, copies []Copy) {
 	slices.SortStableFunc(q.entries, func(a, b queuedEntry) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	dueCount, now := len(q.entries), time.Now()
-	for !isFinal && q.entryBytes < maxQueueBytes && dueCount > 0 && q.entries[dueCount-1].dueTime.After(now) {
+	for !isFinal && q.entryBytes < q.maxEntryBytes && dueCount > 0 && q.entries[dueCount-1].dueTime.After(now) {
 		dueCount--
 	}
 	for _, due := range q.entries[:dueCount] {

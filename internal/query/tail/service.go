@@ -4,6 +4,7 @@
 package tail
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -28,8 +29,10 @@ const (
 	MaxTailsPerTenant = 10
 	// MaxDelay is the largest Request.Delay.
 	MaxDelay = 5 * time.Second
-	// tailMemoryBytes is the memory of a tail whose history and queue are full. An idle tail needs under 100 KB.
-	tailMemoryBytes = 4 << 20
+	// minTailCount tails fit on every node.
+	minTailCount = 2 * MaxTailsPerTenant
+	// maxTailBytes bounds Service.tailBytes. An idle tail needs under 100 KB.
+	maxTailBytes = 4 << 20
 )
 
 // Config configures a Service.
@@ -37,7 +40,7 @@ type Config struct {
 	Querier   *query.Services
 	Memory    *memory.Manager
 	Scheduler *sched.Scheduler
-	// MemoryBytes determines how many tails the node serves at once, which is at least 2 * MaxTailsPerTenant.
+	// MemoryBytes bounds the unreserved entries of all tails. It determines their number and, on a small node, their size.
 	MemoryBytes int64
 	Registerer  prometheus.Registerer
 }
@@ -51,9 +54,8 @@ type Service struct {
 	maxTailCount                int
 	openTails                   prometheus.Gauge
 	sentEntries, droppedEntries prometheus.Counter
-	// overcommit is a semaphore for one entry beyond memory.Tail. Its holder waits for no other tail, so tails that hold all of
-	// that class still send their entries.
-	overcommit chan struct{}
+	// tailBytes is the memory of a tail whose history and queue are full.
+	tailBytes int64
 
 	// mutex guards the counts. tailCount is the sum of tenantTailCounts, which has no zero values.
 	mutex            sync.Mutex
@@ -65,8 +67,9 @@ type Service struct {
 func New(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
-		querier: config.Querier, memory: config.Memory, maxTailCount: max(int(config.MemoryBytes/tailMemoryBytes), 2*MaxTailsPerTenant),
-		scheduler: config.Scheduler, memoryBytes: config.MemoryBytes, tenantTailCounts: map[string]int{}, overcommit: make(chan struct{}, 1),
+		querier: config.Querier, memory: config.Memory, maxTailCount: max(int(config.MemoryBytes/maxTailBytes), minTailCount),
+		scheduler: config.Scheduler, memoryBytes: config.MemoryBytes, tenantTailCounts: map[string]int{},
+		tailBytes: min(cmp.Or(config.MemoryBytes/minTailCount, maxTailBytes), maxTailBytes),
 		openTails: factory.NewGauge(prometheus.GaugeOpts{Name: "ringlog_tail_open", Help: "Live tails that are open."}),
 		sentEntries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_tail_sent_entries_total", Help: "Entries that live tails sent.",
@@ -164,7 +167,7 @@ func (s *Service) acquireSlot(tenant string) error {
 	s.tenantTailCounts[tenant]++
 	s.tailCount++
 	s.openTails.Inc()
-	s.memory.AddUnreservedBytes(tailMemoryBytes)
+	s.memory.AddUnreservedBytes(s.tailBytes)
 	return nil
 }
 
@@ -177,5 +180,5 @@ func (s *Service) releaseSlot(tenant string) {
 	}
 	s.tailCount--
 	s.openTails.Dec()
-	s.memory.AddUnreservedBytes(-tailMemoryBytes)
+	s.memory.AddUnreservedBytes(-s.tailBytes)
 }

@@ -35,6 +35,9 @@ type source interface {
 
 // Tail is one live tail.
 type Tail struct {
+	// Disconnect, which the caller of Run may set, makes the send in progress fail, and ends the tail.
+	Disconnect func()
+
 	service *Service
 	tenant  string
 	query   *logql.Query
@@ -64,7 +67,8 @@ type Tail struct {
 
 func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries source) *Tail {
 	return &Tail{
-		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay, request.IsResumable),
+		service: s, tenant: request.Tenant, source: entries, backlog: backlog,
+		queue: newQueue(request.Delay, request.IsResumable, int(s.tailBytes)),
 		query: request.Query, processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
 		isResuming:  request.ResumeFrom != "",
 		reservation: s.memory.NewReservation(memory.Tail, request.Tenant),
@@ -153,7 +157,7 @@ func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send 
 			return context.Cause(ctx)
 		case !isEmpty:
 			message.Cursor = t.scope.formatCursor(t.source.GetCursor(message.Position))
-			if err := send(message); err != nil {
+			if err := t.sendMessage(ctx, message, send); err != nil {
 				return err
 			}
 			t.queue.finishSend(message)

@@ -3,53 +3,44 @@ package worker
 import (
 	"context"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/query/wire"
-	"ringlog/internal/sched/fairqueue"
 )
 
 // A task can wait only for the reserve of its class, but its result may be as large as that of a query: one long line, or a
-// partial aggregate with all series. One task of a node at a time holds the permit for such a result, whose excess shrinks
-// the cache. A task waits for the permit only while it holds nothing else, and the waiting tenants take turns.
+// partial aggregate with all series. The excess is in memory.TaskOverflow, for which a task waits only while it holds nothing else.
 
-// isOversized reports whether the result needs the permit, beside a reservation of reservedBytes.
+// isOversized reports whether the result needs an overflow, beside a reservation of reservedBytes.
 func (t *Task) isOversized(reservedBytes int64) bool { return t.resultBytes > 2*reservedBytes }
 
-// waitForPermit takes the permit if an earlier run has shown that the task needs it.
-func (t *Task) waitForPermit(ctx context.Context) (err error) {
-	maxBytes := t.worker.config.Memory.GetMaxBytes(t.getMemoryClass())
-	if !t.isOversized(maxBytes) {
-		return nil
-	}
-	if t.permit, err = t.worker.oversizePermit.Acquire(ctx, fairqueue.Request{Tenant: t.header.Tenant}); err != nil {
-		return err
-	}
-	t.hasPermit = true
-	return t.updateOvercommit(maxBytes)
+func (t *Task) newOverflowRequest(reservedBytes int64) memory.OverflowRequest {
+	excessBytes := max(min(t.resultBytes, t.GetMaxResultBytes())-reservedBytes, 0)
+	return memory.OverflowRequest{Class: memory.TaskOverflow, Tenant: t.header.Tenant, Bytes: excessBytes}
 }
 
-// updateOvercommit accounts for the part of an oversized result that exceeds reservedBytes. It never blocks.
-func (t *Task) updateOvercommit(reservedBytes int64) error {
-	if !t.hasPermit {
-		t.permit, t.hasPermit = t.worker.oversizePermit.TryAcquire(fairqueue.Request{Tenant: t.header.Tenant})
+// waitForOverflow does nothing unless an earlier run has shown that the result is oversized.
+func (t *Task) waitForOverflow(ctx context.Context) (err error) {
+	manager := t.worker.config.Memory
+	if maxBytes := manager.GetMaxBytes(t.getMemoryClass()); t.isOversized(maxBytes) {
+		t.overflow, err = manager.AcquireOverflow(ctx, t.newOverflowRequest(maxBytes))
 	}
-	if !t.hasPermit {
+	return err
+}
+
+// growOverflow accounts for the part of an oversized result that exceeds reservedBytes. It never blocks.
+func (t *Task) growOverflow(reservedBytes int64) error {
+	request := t.newOverflowRequest(reservedBytes)
+	if t.overflow != nil {
+		t.overflow.Resize(request.Bytes)
+	} else if t.overflow = t.worker.config.Memory.TryAcquireOverflow(request); t.overflow == nil {
 		return t.newRestartError()
 	}
-	t.setOvercommitBytes(max(min(t.resultBytes, t.GetMaxResultBytes())-reservedBytes, 0))
 	return nil
 }
 
-func (t *Task) releasePermit() {
-	if t.hasPermit {
-		t.setOvercommitBytes(0)
-		t.permit.Release()
-		t.hasPermit = false
-	}
-}
-
-func (t *Task) setOvercommitBytes(size int64) {
-	t.worker.config.Memory.AddUnreservedBytes(size - t.overcommitBytes)
-	t.overcommitBytes = size
+func (t *Task) releaseOverflow() {
+	t.overflow.Release()
+	t.overflow = nil
 }
 
 // GetMaxResultBytes returns the size above which ReserveResult refuses the query.

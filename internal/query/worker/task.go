@@ -14,7 +14,6 @@ import (
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
 	"ringlog/internal/sched"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 )
 
@@ -56,10 +55,8 @@ type Task struct {
 	cachedObjects map[string]bool
 	// hasSeenCorruption makes Fetch read only the bucket.
 	hasSeenCorruption bool
-	// hasPermit means that the task holds Worker.oversizePermit, for a result with overcommitBytes beyond its reservation.
-	hasPermit       bool
-	permit          fairqueue.Permit
-	overcommitBytes int64
+	// overflow is nil unless the result is oversized.
+	overflow *memory.Overflow
 
 	scanned                     wire.Statistics
 	bucketRequests, bucketBytes atomic.Int64
@@ -111,7 +108,7 @@ func (t *Task) run(ctx context.Context, compute func() error) error {
 		}
 		t.hasSeenCorruption = t.hasSeenCorruption || isCorrupt
 		t.releaseResources()
-		return cmp.Or(t.waitForPermit(ctx), t.newRestartError())
+		return cmp.Or(t.waitForOverflow(ctx), t.newRestartError())
 	})
 }
 
@@ -135,7 +132,7 @@ func (t *Task) getMemoryClass() memory.Class {
 func (t *Task) releaseResources() {
 	t.slot.Release()
 	t.memory.Release()
-	t.releasePermit()
+	t.releaseOverflow()
 }
 
 // Checkpoint lets other work use the CPU. A handler calls it at least once per millisecond, and stops on an error.
@@ -189,7 +186,7 @@ func (t *Task) growReservation() error {
 	}
 	// Waiting would not yield more. The task has the whole reserve of its class, which must do for its bounded input.
 	if t.isOversized(t.memory.GetBytes()) {
-		return t.updateOvercommit(t.memory.GetBytes())
+		return t.growOverflow(t.memory.GetBytes())
 	}
 	return nil
 }

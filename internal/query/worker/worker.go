@@ -23,7 +23,6 @@ import (
 	"ringlog/internal/query/wire"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/transport"
 )
 
@@ -54,8 +53,6 @@ type Worker struct {
 	indexes *memory.Cache[indexKey, *block.Index]
 	lines   *memory.Cache[lineKey, []byte]
 	records *memory.Cache[recordKey, *block.SharedRecord]
-	// oversizePermit is described in oversized_result.go.
-	oversizePermit *fairqueue.Semaphore
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
@@ -69,7 +66,6 @@ func New(config Config) *Worker {
 		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          memory.NewCache[lineKey, []byte](config.Memory),
 		records:        memory.NewCache[recordKey, *block.SharedRecord](config.Memory),
-		oversizePermit: fairqueue.New(fairqueue.Config{Capacity: 1}),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
 		bucketRequests: newCounter("bucket_requests_total", "Range reads that no cache answered."),

@@ -1,21 +1,17 @@
 package distributor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/push"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
-	"ringlog/internal/wait"
 )
 
 const (
@@ -29,10 +25,9 @@ const (
 	// uploads instead of adding a segment to all. It returns what it has not filled after unusedMemoryTimeout.
 	waitStepBytes       = 2 << 20
 	unusedMemoryTimeout = time.Second
-	// overflowDelay is how long an upload waits for its class alone.
+	// overflowDelay is how long an upload waits for its class alone. That wait is usually short, and a slow client would keep an
+	// overflow for long.
 	overflowDelay = 10 * time.Millisecond
-	// secondaryOverflowDelay is how long it waits before it also tries the secondary part of the overflowPool.
-	secondaryOverflowDelay = 100 * time.Millisecond
 	// bodyMemoryTimeout bounds one wait for memory.
 	bodyMemoryTimeout = 7 * time.Second
 )
@@ -41,9 +36,9 @@ var errBodyTooLarge = status.Errorf(status.TooLarge, "the body exceeds the limit
 
 // pushBody is the received part of a body, and its memory.
 //
-// Bodies that fill their class and all wait to grow would deadlock. So a body that has started also waits for a permit of
-// Distributor.bodyOverflow for its whole remainder, which it then reads outside the class and without a further wait. Only
-// a body of unknown length can get a permit for less.
+// Bodies that fill their class and all wait to grow would deadlock. So a body that has started also waits for
+// memory.BodyOverflow for its whole remainder, which it then reads outside the class and without a further wait. Only
+// a body of unknown length can get less.
 type pushBody struct {
 	distributor *Distributor
 	tenant      string
@@ -59,7 +54,7 @@ type pushBody struct {
 	shrinkTimer *time.Timer
 	usedBytes   atomic.Int64
 	// overflow covers the body from the offset overflowStart on.
-	overflow      overflowPermit
+	overflow      *memory.Overflow
 	overflowStart int64
 }
 
@@ -89,7 +84,10 @@ func (b *pushBody) stopShrinkTimer() {
 	}
 }
 
-func (b *pushBody) releaseOverflow() { b.distributor.bodyOverflow.releasePermit(&b.overflow) }
+func (b *pushBody) releaseOverflow() {
+	b.overflow.Release()
+	b.overflow = nil
+}
 
 // readAll returns the body of request, which is valid until release. The caller releases b, also after an error.
 func (b *pushBody) readAll(ctx context.Context, request Request) (_ []byte, err error) {
@@ -126,7 +124,7 @@ func (b *pushBody) readAll(ctx context.Context, request Request) (_ []byte, err 
 
 // reserveSegment makes room for size more bytes.
 func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
-	if b.overflow.part != nil && b.receivedBytes+size <= b.overflowStart+b.overflow.request.Weight {
+	if b.overflow != nil && b.receivedBytes+size <= b.overflowStart+b.overflow.GetBytes() {
 		return nil
 	}
 	totalBytes := b.receivedBytes + size + pushOverheadBytes
@@ -149,7 +147,7 @@ func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
 	return nil
 }
 
-// waitForMemory returns when the reservation has totalBytes, or when b has a new permit of the overflowPool.
+// waitForMemory returns when the reservation has totalBytes, or when b has a new overflow.
 func (b *pushBody) waitForMemory(ctx context.Context, totalBytes int64) error {
 	defer func(start time.Time) { b.memoryWaitTime += time.Since(start) }(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, bodyMemoryTimeout)
@@ -157,42 +155,17 @@ func (b *pushBody) waitForMemory(ctx context.Context, totalBytes int64) error {
 	if b.receivedBytes == 0 {
 		return b.reservation.Grow(ctx, totalBytes, 0)
 	}
-	var primary, secondary overflowPermit
-	var waits sync.WaitGroup
-	pool, replacedCount := b.distributor.bodyOverflow, 1
-	if b.overflow.part == nil {
-		b.overflowStart, replacedCount = b.receivedBytes, 0
+	if b.overflow == nil {
+		b.overflowStart = b.receivedBytes
 	}
-	// A wait for the class is usually short, and a slow client would keep a permit for long.
-	startWait := func(result *overflowPermit, part *overflowPart, delay time.Duration, size int64) {
-		waits.Go(func() {
-			if wait.Sleep(ctx, delay) {
-				*result = pool.acquirePermit(ctx, part, fairqueue.Request{Tenant: b.tenant, Weight: size}, replacedCount)
-				cancel()
-			}
-		})
-	}
-	remainingBytes, secondaryBytes := b.maxBytes-b.overflowStart, pool.manager.GetIsolatedBytes(memory.PushBody)
-	startWait(&primary, &pool.primary, overflowDelay, remainingBytes)
-	if replacedCount == 0 && (remainingBytes <= secondaryBytes || b.maxBytes > push.MaxBodyBytes) {
-		startWait(&secondary, &pool.secondary, secondaryOverflowDelay, min(remainingBytes, secondaryBytes))
-	}
-	err := b.reservation.Grow(ctx, totalBytes, -b.receivedBytes)
-	cancel()
-	waits.Wait()
-	if primary.part != nil {
-		pool.releasePermit(&secondary)
-	}
-	granted := cmp.Or(primary, secondary)
-	if err != nil && granted.part == nil {
-		return err
-	}
-	b.releaseOverflow()
-	b.overflow = granted
+	granted, err := b.reservation.GrowOrOverflow(ctx, totalBytes, -b.receivedBytes, memory.OverflowRequest{
+		Class: memory.BodyOverflow, Tenant: b.tenant, Bytes: b.maxBytes - b.overflowStart, AcceptsPartialGrant: b.maxBytes > push.MaxBodyBytes,
+	}, overflowDelay)
 	if err == nil {
 		b.releaseOverflow()
+		b.overflow = granted
 	}
-	return nil
+	return err
 }
 
 // releaseUnusedMemory fits the reservation to the complete body.
@@ -201,7 +174,7 @@ func (b *pushBody) releaseUnusedMemory() {
 	totalBytes := b.receivedBytes + pushOverheadBytes
 	b.usedBytes.Store(totalBytes)
 	b.reservation.Shrink(totalBytes)
-	if b.overflow.part != nil && b.reservation.TryGrow(totalBytes) {
+	if b.overflow != nil && b.reservation.TryGrow(totalBytes) {
 		b.releaseOverflow()
 	}
 }

@@ -35,7 +35,7 @@ func runWithUploads(t *testing.T, test func(*testing.T, *Distributor)) {
 	manager := memory.NewManager(256 << 20)
 	defer manager.Close()
 	synctest.Test(t, func(t *testing.T) {
-		test(t, &Distributor{config: Config{Memory: manager}, bodyOverflow: newOverflowPool(manager)})
+		test(t, &Distributor{config: Config{Memory: manager}})
 		if actual, _ := manager.GetUsage(memory.PushBody); actual != 0 {
 			t.Errorf("expected no reserved bytes after the uploads, actual %d", actual)
 		}

@@ -25,7 +25,6 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
@@ -83,8 +82,6 @@ type Distributor struct {
 	metrics metrics
 
 	burstWindow, baselineWindow *admission.Window
-	largeDecodes                *fairqueue.Semaphore
-	bodyOverflow                *overflowPool
 	batcher                     batcher
 
 	tenantsMutex sync.RWMutex
@@ -105,8 +102,6 @@ func New(config Config) *Distributor {
 		config:            config,
 		burstWindow:       admission.NewWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
 		baselineWindow:    admission.NewWindow(minBaselineWindowBytes*coreCount, baselineTargetDelay),
-		largeDecodes:      fairqueue.New(fairqueue.Config{Capacity: 1}),
-		bodyOverflow:      newOverflowPool(config.Memory),
 		tenants:           map[string]*tenantState{},
 		renewals:          make(chan *tenantState, maxQueuedRenewals),
 		forwardHedgeDelay: minForwardHedgeDelay,

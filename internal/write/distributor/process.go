@@ -14,7 +14,6 @@ import (
 	"ringlog/internal/push"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 )
 
@@ -150,9 +149,9 @@ func (d *Distributor) reserveDecodeMemory(
 	size := push.EstimateMemory(sizeLimit)
 	// Half of the guaranteed size stays for the small pushes of other tenants.
 	sharedSize := d.config.Memory.GetGuaranteedBytes(memory.Push) / 2
-	var turn fairqueue.Permit
+	var turn *memory.Overflow
 	if size > sharedSize {
-		if turn, err = d.largeDecodes.Acquire(ctx, fairqueue.Request{Tenant: tenant}); err != nil {
+		if turn, err = d.config.Memory.AcquireOverflow(ctx, memory.OverflowRequest{Class: memory.DecodeOverflow, Tenant: tenant}); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -161,13 +160,8 @@ func (d *Distributor) reserveDecodeMemory(
 		turn.Release()
 		return nil, nil, err
 	}
-	if reservation.TryGrow(size) {
-		return reservation, turn.Release, nil
+	if !reservation.TryGrow(size) {
+		turn.Resize(size - sharedSize)
 	}
-	// The excess comes from the cache, and from the margin between the budget and the memory limit.
-	d.config.Memory.AddUnreservedBytes(size - sharedSize)
-	return reservation, func() {
-		d.config.Memory.AddUnreservedBytes(sharedSize - size)
-		turn.Release()
-	}, nil
+	return reservation, turn.Release, nil
 }

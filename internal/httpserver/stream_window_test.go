@@ -3,18 +3,13 @@ package httpserver
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"ringlog/internal/knownbug"
-	"ringlog/internal/memory"
 )
 
 const roundTripTime = 100 * time.Millisecond
@@ -76,42 +71,40 @@ func measureUploadTime(t *testing.T, isHTTP2 bool) (duration time.Duration) {
 
 func TestLargeUploadOverADistantLinkTakesFewRoundTrips(t *testing.T) {
 	const maxDuration = 20 * roundTripTime
-	if actual := measureUploadTime(t, false); actual > maxDuration {
-		t.Errorf("the upload over HTTP/1.1 took %s, expected at most %s", actual, maxDuration)
-	}
-	knownbug.Expect(t, "HTTP/2 pushes are slow over distant links", func() error {
-		if actual := measureUploadTime(t, true); actual > maxDuration {
-			return fmt.Errorf("the upload took %s, expected at most %s", actual, maxDuration)
+	for _, isHTTP2 := range []bool{false, true} {
+		if actual := measureUploadTime(t, isHTTP2); actual > maxDuration {
+			t.Errorf("with isHTTP2 %t, the upload took %s, expected at most %s", isHTTP2, actual, maxDuration)
 		}
-		return nil
-	})
+	}
 }
 
-func TestEncryptedConnectionsFitBesideTheMemoryBudget(t *testing.T) {
-	const limitBytes = testConnectionLimit * memoryBytesPerConnection
-	manager := memory.NewManager(limitBytes)
-	defer manager.Close()
-	certificateFile := filepath.Join(t.TempDir(), "tls.pem")
-	writeCertificate(t, certificateFile)
-	var connectionBytes int64
-	listener, err := Listen(ListenConfig{
-		Address: "127.0.0.1:0", CertificateFile: certificateFile, KeyFile: certificateFile, MemoryLimit: limitBytes, Logger: discardLogger,
-		AddUnreservedBytes: func(size int64) { connectionBytes += size },
-	})
-	requireNoError(t, err)
-	defer listener.Close()
-	for range testConnectionLimit {
-		socket, err := net.Dial("tcp", listener.Addr().String())
-		requireNoError(t, err)
-		defer socket.Close()
-		accepted, err := listener.Accept()
-		requireNoError(t, err)
-		defer accepted.Close()
+func TestUnreadHTTP2BodiesFitInHalfOfTheMemoryLimit(t *testing.T) {
+	server := startLimitedServer(t)
+	server.startRequests(testRequestLimit/4, "/tenant{index}", true)
+	if actual, limit := server.runningCount.Load()*streamWindowBytes, int64(testRequestLimit*memoryBytesPerConnection/2); actual > limit {
+		t.Errorf("the windows of the running requests have %d bytes, expected at most %d", actual, limit)
 	}
-	knownbug.Expect(t, "Thousands of HTTPS connections can exceed the memory limit", func() error {
-		if totalBytes := connectionBytes + manager.GetBudgetBytes(); totalBytes > limitBytes {
-			return fmt.Errorf("the connections and the budget take %d bytes, and the limit is %d", totalBytes, limitBytes)
-		}
-		return nil
-	})
+}
+
+func TestHTTP2RequestCountsOnceAfterItsBody(t *testing.T) {
+	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: testRequestLimit * memoryBytesPerConnection, Logger: discardLogger})
+	requireNoError(t, err)
+	weights := make(chan int64, 2)
+	go func() {
+		_ = Serve(t.Context(), listener, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			tracked := request.Context().Value(requestKey{}).(*trackedRequest)
+			weights <- tracked.weight
+			_, _ = io.Copy(io.Discard, request.Body)
+			weights <- tracked.connection.requestWeight.Load()
+		}), discardLogger)
+	}()
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	response, err := (&http.Client{Transport: transport}).Post("http://"+listener.Addr().String(), "text/plain", bytes.NewReader(make([]byte, 1<<20)))
+	requireNoError(t, err)
+	response.Body.Close()
+	if before, after := <-weights, <-weights; before != streamWindowBytes/bodyBytesPerWeight || after != 1 {
+		t.Errorf("the weight is %d before the body and %d after it", before, after)
+	}
 }

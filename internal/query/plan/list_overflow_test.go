@@ -2,13 +2,15 @@ package plan
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"ringlog/internal/knownbug"
+	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/wait"
 )
 
 // quotaObjectCount is the number of objects in the quota of the smallest node.
@@ -94,7 +96,7 @@ func TestListsOfManyTenantsAreWithinTheMemoryLimit(t *testing.T) {
 			}
 		}
 	})
-	if expected := 1 + maxAllowanceCount; grantedCount != expected {
+	if expected := 3; grantedCount != expected {
 		t.Errorf("expected %d lists of half the quota to be granted, actual %d", expected, grantedCount)
 	}
 }
@@ -105,16 +107,45 @@ func TestReleasedAllowanceIsGrantedToAWaitingTenant(t *testing.T) {
 		first := startQuery("first", quotaObjectCount/2)
 		startQuery("second", quotaObjectCount/2)
 		third := startQuery("third", quotaObjectCount/2)
-		knownbug.Expect(t, "Long queries of several large tenants delay others", func() error {
-			if !third.isGranted {
-				return errors.New("a list of half the quota waits for three other tenants")
-			}
-			return nil
-		})
 		first.finish()
 		if !third.isGranted {
 			t.Error("a list waits although an allowance is free")
 		}
+	})
+}
+
+func TestWaitingListPreemptsOnlyALargerTenant(t *testing.T) {
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	synctest.Test(t, func(t *testing.T) {
+		const runTime = 10 * time.Second
+		coordinator := NewCoordinator(Config{Memory: manager})
+		var queries sync.WaitGroup
+		for index, test := range []struct {
+			objectCount          int64
+			expectedAttemptCount int
+			maxDuration          time.Duration
+		}{
+			{quotaObjectCount, 2, 3 * runTime}, {quotaObjectCount / 2, 1, runTime}, {quotaObjectCount / 2, 1, runTime},
+			{quotaObjectCount / 2, 1, runTime + time.Second},
+		} {
+			queries.Go(func() {
+				start, attemptCount := time.Now(), 0
+				request := Request{Tenant: fmt.Sprint("tenant", index), ResultClass: memory.Aggregate}
+				_, err := coordinator.Run(t.Context(), request, func(ctx context.Context, query *Query) error {
+					attemptCount++
+					if err := query.reserveObjects(ctx, test.objectCount); err != nil {
+						return err
+					}
+					wait.Sleep(ctx, runTime)
+					return ctx.Err()
+				})
+				if err != nil || attemptCount != test.expectedAttemptCount || time.Since(start) > test.maxDuration {
+					t.Errorf("query %d ended with %v after %d attempts and %s; expected %+v", index, err, attemptCount, time.Since(start), test)
+				}
+			})
+			synctest.Wait()
+		}
+		queries.Wait()
 	})
 }
 
