@@ -7,9 +7,14 @@ import (
 	"ringlog/internal/model"
 )
 
+// PeekManifest is ReadUnverifiedManifest without the listing that confirms a missing root.
+func (s *Store) PeekManifest(ctx context.Context, tenant string) (*Manifest, error) {
+	return s.ReadUnverifiedManifest(bucket.WithUnverifiedAbsence(ctx, ManifestKey(tenant)), tenant)
+}
+
 // SelectCommittedRecords returns those of the records ids that the tenant's root lists, because a round has read them.
 func (s *Store) SelectCommittedRecords(ctx context.Context, tenant string, partition model.PartitionID, ids model.IDSet) (model.IDSet, error) {
-	manifest, err := s.ReadUnverifiedManifest(bucket.WithUnverifiedAbsence(ctx, ManifestKey(tenant)), tenant)
+	manifest, err := s.PeekManifest(ctx, tenant)
 	if err != nil || len(ids.Intersect(manifest.GetSourceIDs(partition))) == 0 {
 		return nil, err
 	}

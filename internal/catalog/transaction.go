@@ -37,7 +37,7 @@ type Transaction struct {
 // Begin starts a transaction. It creates the manifest if there is none, so that garbage collection finds the tenant
 // even if the transaction uploads objects and never commits.
 func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) {
-	manifest, err := s.ReadManifest(ctx, tenant)
+	manifest, err := s.readManifestUnlessNew(ctx, tenant)
 	if err != nil {
 		return nil, err
 	}

@@ -61,6 +61,9 @@ func (t *Tracker[Payload]) getKnown(key string) knownVersion[Payload] {
 	return t.versions[key]
 }
 
+// HasSeen reports whether a read or a write has shown that the document key exists.
+func (t *Tracker[Payload]) HasSeen(key string) bool { return t.getKnown(key).version > 0 }
+
 // observeVersion ignores version 0, so that reads of absent keys take no memory.
 func (t *Tracker[Payload]) observeVersion(key string, version uint64, marker MarkerSnapshot[Payload]) {
 	t.mutex.Lock()

@@ -3,9 +3,6 @@ package compactor
 import (
 	"context"
 	"errors"
-	"flag"
-	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -39,6 +36,7 @@ func TestPackingCommitsOnlyLargerAndLeavingTenants(t *testing.T) {
 		objects := append(f.flushTenants(3, 30), f.flushRecords(1, f.newRecord(push{"larger", 1, 80, time.Minute})))
 		packs := f.packObjects(c, f.packObjects(c, objects, nil), map[string]bool{"tenant-7": true})
 		tenants, err := c.store.ListTenants(t.Context())
+		tenants = slices.DeleteFunc(tenants, func(tenant string) bool { return len(f.listObjects(tenant)) == 0 })
 		if expected := []string{"larger", "tenant-7"}; err != nil || !slices.Equal(tenants, expected) || len(packs) < 2 {
 			t.Fatalf("committed %v and wrote %d packs, with the error %v; expected %v and several packs", tenants, len(packs), err, expected)
 		}
@@ -140,49 +138,31 @@ func TestFailedPackingLeavesNoPack(t *testing.T) {
 	})
 }
 
-var estimatesRequests = flag.Bool("estimate-requests", false, "run TestEstimateRequestsOfSmallTenants")
-
-// It runs every hundredth tenant of the workload small for three virtual days, and scales the requests of the last one.
-func TestEstimateRequestsOfSmallTenants(t *testing.T) {
-	if !*estimatesRequests {
-		t.Skip("this measurement needs -estimate-requests")
-	}
-	for _, packAge := range []time.Duration{0, 12 * time.Hour} {
-		synctest.Test(t, func(t *testing.T) { estimateRequests(newFixture(t), packAge) })
-	}
+func TestNewPackedTenantsShareListingsAndThenNeedNone(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		objects, counter := f.flushTenants(2, 30), f.countRequests(0)
+		f.packObjects(f.flusher, objects, nil)
+		if actual := counter.counts[bucket.OperationList]; actual != 3 {
+			t.Errorf("expected 3 listings, actual %d", actual)
+		}
+		counter = f.countRequests(0)
+		_, err := f.newCompactor().store.ReadManifest(t.Context(), "tenant-7")
+		requireNoError(t, err)
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationGet: 2})
+	})
 }
 
-func estimateRequests(f *fixture, packAge time.Duration) {
-	// An entry of 250 bytes stands for a push of 30 lines of 365 bytes.
-	const tenantCount, sampleStep, pushesPerSecond, entryBytes, pushBytes = 30_000, 100, 1000, 250, 30 * 365
-	const interval, day = 30 * time.Minute, 24 * time.Hour
-	ctx := f.t.Context()
-	f.retention = day
-	c := f.newCompactorWithConfig(Config{Store: catalog.NewStore(catalog.Config{Bucket: f.bucket}), PackInterval: packAge})
-	c.budget.ObjectBytes, c.budget.PackedTenantBytes = (32<<20)*entryBytes/pushBytes, c.budget.PackedTenantBytes*entryBytes/pushBytes
-	var packs []model.Level0Object
-	var counter *requestCounter
-	for age := interval; age <= 3*day; age += interval {
-		time.Sleep(interval)
-		var records []record
-		for rank := sampleStep / 2; rank < tenantCount; rank += sampleStep {
-			pushCount := pushesPerSecond * interval.Seconds() / math.Log(tenantCount) / float64(rank)
-			records = append(records, f.newRecord(push{fmt.Sprint("tenant-", rank), 1, int(pushCount), interval}))
-		}
-		if flushed := []model.Level0Object{f.flushRecords(1, records...)}; packAge == 0 {
-			requireNoError(f.t, c.Publish(ctx, flushed))
-		} else if packs = append(packs, f.packObjects(c, flushed, nil)...); (age+packAge/4)%packAge == 0 {
-			requireNoError(f.t, c.Publish(ctx, packs))
-			packs = nil
-		}
-		requireNoError(f.t, c.Maintain(ctx))
-		requireNoError(f.t, c.DeleteDueObjects(ctx))
-		if age == 2*day {
-			counter = f.countRequests(0)
-		}
+func TestTenantWithoutDocumentsIsNotTakenForANewOne(t *testing.T) {
+	for _, lostPrefixes := range [][]string{{"manifests/", "versions/manifests/"}, {"manifests/", "tenants/"}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+			for key := range f.readObjects(lostPrefixes...) {
+				requireNoError(t, f.bucket.Delete(t.Context(), key))
+			}
+			requireNoError(t, f.newCompactor().Publish(t.Context(), f.flushTenants(1, 30)))
+			if keys := f.listKeys("manifests/"); len(keys) != 29 || slices.Contains(keys, "manifests/tenant-0") {
+				t.Errorf("after the loss of %v, expected the roots of only the 29 new tenants, actual %v", lostPrefixes, keys)
+			}
+		})
 	}
-	putCount := counter.counts[bucket.OperationPut] + counter.counts[bucket.OperationPutIf]
-	f.t.Logf("pack age %s: %d PUTs an hour; the sample sent %v in a day", packAge, putCount*sampleStep/24, counter.counts)
-	requireNoError(f.t, c.CompactAll(ctx, 0))
-	f.requireEntries(1)
 }

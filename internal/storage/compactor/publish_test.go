@@ -62,8 +62,8 @@ func TestPublishCoalescesReadsAndOverlapsTenants(t *testing.T) {
 		counter, start := f.countRequests(latency), time.Now()
 		requireNoError(t, f.flusher.Publish(t.Context(), objects))
 		expected := map[bucket.Operation]int{
-			bucket.OperationReadRange: objectCount, bucket.OperationPut: tenantCount, bucket.OperationList: 2 * tenantCount,
-			bucket.OperationGet: 2*tenantCount + 4, bucket.OperationPutIf: 3*tenantCount + 2,
+			bucket.OperationReadRange: objectCount, bucket.OperationPut: tenantCount, bucket.OperationList: 3,
+			bucket.OperationGet: tenantCount + 4, bucket.OperationPutIf: 3*tenantCount + 2,
 		}
 		if roundTrips := time.Since(start) / latency; !maps.Equal(counter.counts, expected) || roundTrips > 50 {
 			t.Errorf("sent %v in %d sequential round trips, expected %v in at most 50", counter.counts, roundTrips, expected)

@@ -100,10 +100,12 @@ func newInputs(sections []*level0Section) (inputs []merge.Input) {
 }
 
 // divideGroups keeps the size of each group in both of its parts, because a prefetch also reads what lies between its sections.
+// It creates the manifests of new packed tenants, whose searches would otherwise need listings until the packs are published.
 func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, isLeaving map[string]bool,
 ) (committed, packed []tenantGroup, _ error) {
+	var newTenants []string
 	for _, group := range groups {
-		isPacked := make([]bool, len(group.tenants))
+		isPacked, isNew := make([]bool, len(group.tenants)), make([]bool, len(group.tenants))
 		if err := p.environment.RunUntilError(ctx, len(isPacked), maxParallelTenants, func(ctx context.Context, index int) error {
 			sections := group.tenants[index]
 			tenant, partition := sections[0].Summary.Tenant, sections[0].partition
@@ -111,8 +113,9 @@ func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, is
 				return nil
 			}
 			// A failed publication may have committed some sections, and only a commit skips those.
-			committedIDs, err := p.store.SelectCommittedRecords(ctx, tenant, partition, collectSources(sections)[partition])
-			isPacked[index] = err == nil && len(committedIDs) == 0
+			manifest, err := p.store.PeekManifest(ctx, tenant)
+			isPacked[index] = err == nil && len(manifest.GetSourceIDs(partition).Intersect(collectSources(sections)[partition])) == 0
+			isNew[index] = isPacked[index] && manifest.Version() == 0
 			return ctx.Err()
 		}); err != nil {
 			return nil, nil, err
@@ -120,6 +123,9 @@ func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, is
 		parts := map[bool][][]*level0Section{}
 		for index, sections := range group.tenants {
 			parts[isPacked[index]] = append(parts[isPacked[index]], sections)
+			if isNew[index] {
+				newTenants = append(newTenants, sections[0].Summary.Tenant)
+			}
 		}
 		if len(parts[false]) > 0 {
 			committed = append(committed, tenantGroup{parts[false], group.size})
@@ -128,7 +134,7 @@ func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, is
 			packed = append(packed, tenantGroup{parts[true], group.size})
 		}
 	}
-	return committed, packed, nil
+	return committed, packed, p.store.CreateManifests(ctx, newTenants)
 }
 
 func sumSectionBytes(groups ...tenantGroup) (size int64) {

@@ -141,6 +141,13 @@ func (p *publication) divideByLedgers(ctx context.Context, objects []model.Level
 }
 
 func (p *publication) publishGroups(ctx context.Context, groups []tenantGroup) error {
+	var tenants []string
+	for _, group := range groups {
+		for _, sections := range group.tenants {
+			tenants = append(tenants, sections[0].Summary.Tenant)
+		}
+	}
+	ctx = p.store.WithNewTenants(ctx, tenants)
 	// The largest tenant takes longest, so it starts first.
 	slices.SortStableFunc(groups, func(a, b tenantGroup) int { return cmp.Compare(b.size, a.size) })
 	return p.environment.RunTasks(len(groups), maxParallelGroups, func(index int) error { return p.publishGroup(ctx, groups[index]) })
