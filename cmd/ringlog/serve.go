@@ -40,6 +40,9 @@ func newServeCommand() *cobra.Command {
 			if !command.Flags().Changed("memory-limit") {
 				config.MemoryLimit = node.GetDefaultMemoryLimit(config.IsLocalCluster)
 			}
+			if !command.Flags().Changed("pack-interval") && config.Policy.PublishAge == 0 {
+				config.Policy.PackAge = compactor.DefaultPackInterval
+			}
 			// Operators send SIGHUP to reload files, which a node does by itself.
 			signal.Ignore(syscall.SIGHUP)
 			go sched.AdaptProcessorCount(command.Context())
@@ -102,6 +105,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var((*byteSize)(&config.DiskLimit), "disk-limit", "limit on the unflushed data; 0 means the free disk space")
 	flags.DurationVar(&config.Policy.FlushAge, "flush-interval", 0, "age at which data is flushed to the bucket (default 1m)")
 	flags.DurationVar(&config.Policy.PublishAge, "publish-interval", 0, "age at which flushed data is split by tenant (default 30m)")
+	flags.DurationVar(&config.Policy.PackAge, "pack-interval", 0, "further time for which the smallest tenants share objects (default 13h, or 0 if --publish-interval is set)")
 	flags.DurationVar(&config.CompactionInterval, "compaction-interval", compactor.DefaultCompactionInterval, "mean time between passes of compaction and retention; the other maintenance timers are multiples of it")
 	flags.DurationVar(&config.DeletionDelay, "deletion-delay", compactor.DefaultDeletionDelay, "how long replaced objects stay readable, which spares running queries a replan")
 	flags.IntVar(&config.Controller.ExpectedNodeCount, "expected-nodes", 0, "number of nodes for which a new cluster's first ring waits")
@@ -111,8 +115,6 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.MaxQuerySeries, "max-query-series", metrics.DefaultMaxSeries, "limit on the series of a metric query")
 	flags.Var((*urlListFlag)(&config.RuleDestinations.AlertmanagerURLs), "alertmanager-url", "base URLs of the Alertmanagers that get the tenants' alerts")
 	flags.Var((*urlListFlag)(&config.RuleDestinations.RemoteWriteURLs), "remote-write-url", "Prometheus remote-write endpoints that get the samples of recording rules")
-	flags.DurationVar(&config.Policy.PackAge, "pack-interval", 0, "experimental: time for which the smallest tenants share objects; 0 disables that")
-	flags.Lookup("pack-interval").Hidden = true
 	flags.DurationVar(&config.WallClockError, "wall-clock-error", 0, "error to add to the wall clock, for fault tests")
 	flags.Lookup("wall-clock-error").Hidden = true
 }

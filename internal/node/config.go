@@ -87,7 +87,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--memory-limit is %s; a node needs at least %s", humanize.IBytes(uint64(c.MemoryLimit)), humanize.IBytes(minMemoryLimit))
 	}
 	for flag, isNegative := range map[string]bool{
-		"flush-interval": c.Policy.FlushAge < 0, "publish-interval": c.Policy.PublishAge < 0,
+		"flush-interval": c.Policy.FlushAge < 0, "publish-interval": c.Policy.PublishAge < 0, "pack-interval": c.Policy.PackAge < 0,
 		"compaction-interval": c.CompactionInterval < 0, "deletion-delay": c.DeletionDelay < 0,
 		"expected-nodes": c.Controller.ExpectedNodeCount < 0, "dead-node-timeout": c.Controller.DeadTimeout < 0,
 		"query-timeout": c.QueryTimeout < 0, "max-query-series": c.MaxQuerySeries < 0,
