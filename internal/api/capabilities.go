@@ -30,6 +30,7 @@ func (s *server) serveDrilldownLimits(writer http.ResponseWriter, request *http.
 			"retention_period":            prometheusmodel.Duration(s.Tenants.GetLimits(tenantID).Retention).String(),
 		},
 		"pattern_ingester_enabled": true,
+		"tenant":                   tenantID, // For the web page, whose user may know only a token.
 		"version":                  version.GetInfo().Version,
 	})
 }

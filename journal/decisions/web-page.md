@@ -33,3 +33,14 @@ legend's totals then equal the number of lines that Load more reaches.
   checks their angles.
 - One row per line, cut with an ellipsis, is denser, but hides a match beyond the first 100 characters. Lines now wrap
   to four rows.
+- A click was taken for the end of a text selection whenever text was selected. A click on selected text keeps the selection until
+  after the event, so such a row did not open. The selection must now have changed since the button was pressed.
+
+## Fields of a line
+
+`JSON.parse` rounds long IDs, and a second logfmt parser would differ from the server's in names such as `app_extracted`. An opened row
+therefore asks the server for its own nanosecond with `| json` or `| logfmt`. It costs one small query, and each field selects its line.
+
+## Short windows
+
+`rate(…[5s])` over a day needs 17,280 steps, and a request has at most 11,000. The page joins up to four requests before it warns.

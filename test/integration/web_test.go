@@ -23,8 +23,10 @@ func TestWebPage(t *testing.T) {
 	_, token, err := tenant.NewRegistry(store).CreateToken(t.Context(), "acme", []tenant.Scope{tenant.ScopeRead, tenant.ScopeWrite}, "test")
 	requireNoError(t, err)
 	t.Log(runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "--test-concurrency=1",
-		"web.test.js", "web_accuracy.test.js", "web_faults.test.js", "web_live.test.js"), "CHROMIUM_PATH="+findProgram(t, "chromium"),
+		"web.test.js", "web_accuracy.test.js", "web_faults.test.js", "web_incident.test.js", "web_live.test.js", "web_stopped_bucket.test.js"),
+		"CHROMIUM_PATH="+findProgram(t, "chromium"),
 		"OTHER_HEADER_NODE_URL="+headerCluster.Nodes[1].HTTPURL, "NODE_CONTROL_URL="+serveNodeControl(t, headerCluster.Nodes[0]),
+		"BUCKET_CONTROL_URL="+serveNodeControl(t, headerCluster.Objstore),
 		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token))
 }
 

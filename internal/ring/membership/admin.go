@@ -18,6 +18,8 @@ type ClusterStatus struct {
 	Controller model.NodeID      `json:"controller"`
 	Nodes      []NodeStatus      `json:"nodes"`
 	Partitions []PartitionStatus `json:"partitions"`
+	// BucketError says why this node could not read the ring from the bucket, or is empty.
+	BucketError string `json:"bucket_error,omitzero"`
 }
 
 // FindNode returns the index of the node named id in Nodes.
@@ -76,6 +78,9 @@ func (s *Service) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		return ClusterStatus{}, ring.ErrNoRing
 	}
 	view := ClusterStatus{State: r.State, Controller: lease.Holder.ID}
+	if err != nil {
+		view.BucketError = err.Error()
+	}
 	view.Nodes, view.Partitions = s.pollCluster(ctx, r)
 	s.collectHealth(ctx, view.Nodes)
 	return view, nil

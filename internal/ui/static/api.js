@@ -15,17 +15,19 @@ export function encodeRange(range) {
   return { start: toNanoseconds(range.start), end: toNanoseconds(range.end) };
 }
 
-/** Returns the entries of a categorized streams result, newest first. Equal timestamps keep their order. */
-export function decodeEntries(streams) {
+/** Returns the entries of a categorized streams result, in direction. Equal timestamps keep their order. */
+export function decodeEntries(streams, direction = "backward") {
   const entries = streams.flatMap(({ stream, values }) =>
     values.map(([timestamp, line, fields]) => ({
       timestamp: BigInt(timestamp),
       line,
       labels: stream,
       fields: { ...fields.structuredMetadata, ...fields.parsed },
+      categorizedFields: fields,
     })),
   );
-  return entries.sort((first, second) => Number(second.timestamp - first.timestamp));
+  const sign = direction === "backward" ? 1 : -1;
+  return entries.sort((first, second) => sign * Number(second.timestamp - first.timestamp));
 }
 
 /** Sends requests with one tenant and token. Aborting signal cancels all of them. */

@@ -1,8 +1,8 @@
 // Time charts in SVG. A chart is {range, series, times, isStacked, selectRange}: each series is {name, color, values},
 // and values[index] belongs to times[index] or is undefined. A stacked chart has one bar that starts at each time.
 
-import { createElement, createSvgElement } from "./dom.js";
-import { formatCompactNumber, formatExactTime, formatNumber, formatTime } from "./format.js";
+import { createButton, createElement, createSvgElement } from "./dom.js";
+import { formatCompactNumber, formatExactTime, formatNumber, formatRoundedNumber, formatTime } from "./format.js";
 
 const margin = { left: 48, right: 12, top: 10, bottom: 22 };
 /** An upper bound for the width of a character of an axis label. */
@@ -67,9 +67,15 @@ function drawLines({ series, times }, getX, getY) {
   });
 }
 
-function createLegendItem({ name, color }, value) {
-  const valueElement = createElement("b", {}, formatNumber(value));
-  return createElement("li", { class: `swatch color-${color}` }, createElement("span", {}, name), valueElement);
+function createSwatch({ name, color }, value, ...notes) {
+  const valueElement = createElement("b", { title: formatNumber(value) }, formatRoundedNumber(value));
+  return createElement("div", { class: `swatch color-${color}` }, createElement("span", {}, name), valueElement, notes);
+}
+
+function createLegendButton(item, { range, selectedName }, click) {
+  const formatEndTime = () => formatTime(item.endTime).slice(range.end - range.start > day ? 5 : 11);
+  const note = item.endTime === undefined ? "" : createElement("small", {}, `ended ${formatEndTime()}`);
+  return createButton(createSwatch(item, item.summary, note), click, { "aria-pressed": item.name === selectedName });
 }
 
 function fillTooltip(tooltip, { series, times }, index) {
@@ -77,7 +83,7 @@ function fillTooltip(tooltip, { series, times }, index) {
     .filter((item) => item.values[index] !== undefined)
     .sort((first, second) => second.values[index] - first.values[index])
     .slice(0, maxTooltipRowCount)
-    .map((item) => createLegendItem(item, item.values[index]));
+    .map((item) => createElement("li", {}, createSwatch(item, item.values[index])));
   tooltip.replaceChildren(formatExactTime(times[index]), createElement("ul", { class: "legend" }, items));
 }
 
@@ -142,12 +148,25 @@ function drawPlot(plot, chart) {
   plot.replaceChildren(svg, tooltip);
 }
 
-/** Draws chart in container, again after each resize until signal is aborted. The legend shows series[].summary. */
+/**
+ * Draws chart in container, again after each resize until signal is aborted. The legend shows series[].summary. A click
+ * on it calls chart.selectSeries with the name, or else shows only that series.
+ */
 export function showChart(container, chart, signal) {
   const plot = createElement("div", { class: chart.isStacked ? "plot" : "plot tall" });
-  const legendItems = chart.series.map((item) => createLegendItem(item, item.summary));
+  let isolated;
+  const drawSeries = () => drawPlot(plot, isolated ? { ...chart, series: [isolated] } : chart);
+  const toggleIsolation = (item) => {
+    isolated = item === isolated ? undefined : item;
+    for (const [index, button] of buttons.entries()) button.ariaPressed = chart.series[index] === isolated;
+    drawSeries();
+  };
+  const buttons = chart.series.map((item) =>
+    createLegendButton(item, chart, () => (chart.selectSeries ? chart.selectSeries(item.name) : toggleIsolation(item))),
+  );
+  const legendItems = buttons.map((button) => createElement("li", {}, button));
   container.replaceChildren(plot, createElement("ul", { class: "legend" }, legendItems));
-  const observer = new ResizeObserver(() => drawPlot(plot, chart));
+  const observer = new ResizeObserver(drawSeries);
   observer.observe(plot);
   signal.addEventListener("abort", () => observer.disconnect());
 }

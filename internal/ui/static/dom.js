@@ -28,3 +28,52 @@ export async function reportFailure(errorElement, task) {
     if (error.name !== "AbortError") errorElement.textContent = error.message;
   }
 }
+
+export const hasSelection = (element) => !getSelection().isCollapsed && getSelection().containsNode(element, true);
+
+let pressedSelection = "";
+addEventListener("pointerdown", () => {
+  pressedSelection = String(getSelection());
+});
+
+/** Reports whether a click has ended a drag that selected text in its target. */
+export const endsSelection = ({ detail, currentTarget }) =>
+  detail === 1 && hasSelection(currentTarget) && String(getSelection()) !== pressedSelection;
+
+export const createButton = (text, click, attributes) =>
+  createElement("button", { type: "button", click, ...attributes }, text);
+
+export const createBadge = (text, color, title = "") =>
+  createElement("span", { class: `badge color-${color}`, title }, text);
+
+export const createNotice = (title, text) => [createElement("h2", {}, title), createElement("p", {}, text)];
+
+export function createMeter(fraction, text, color) {
+  const bar = createElement("span");
+  bar.style.width = `${Math.min(fraction, 1) * 100}%`;
+  return [createElement("span", { class: `meter color-${color}` }, bar), text];
+}
+
+/** Returns a card for each property of values. */
+export function createSummary(values) {
+  const createCard = ([name, value]) =>
+    createElement("div", { class: "panel" }, createElement("dt", {}, name), createElement("dd", {}, value));
+  return createElement("dl", { class: "summary" }, Object.entries(values).map(createCard));
+}
+
+/** Each of rows is an array with the content of each cell. */
+export function createTable(titles, rows) {
+  const createRow = (tag, cells) =>
+    createElement(
+      "tr",
+      {},
+      cells.map((content) => createElement(tag, {}, content)),
+    );
+  const body = createElement(
+    "tbody",
+    {},
+    rows.map((cells) => createRow("td", cells)),
+  );
+  const table = createElement("table", {}, createElement("thead", {}, createRow("th", titles)), body);
+  return createElement("div", { class: "panel table" }, table);
+}

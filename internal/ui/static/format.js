@@ -11,6 +11,12 @@ const needsExponent = (value, low, high) =>
 export const formatNumber = (value) =>
   needsExponent(value, 1e-6, 1e21) ? value.toExponential() : fullFormat.format(value);
 
+/** Returns six significant digits of value, or all of its integer part. */
+export const formatRoundedNumber = (value) =>
+  formatNumber(Math.abs(value) >= 1e5 && Math.abs(value) < 1e21 ? Math.round(value) : Number(value.toPrecision(6)));
+
+export const parseSampleValue = (text) => Number(text.replace("Inf", "Infinity"));
+
 export const formatCompactNumber = (value) =>
   needsExponent(value, 1e-3, 1e15) ? Number(value.toPrecision(3)).toExponential() : compactFormat.format(value);
 

@@ -71,12 +71,47 @@ export function setMatcher(query, name, value) {
   return query.slice(0, tokens[open].end) + matchers.join(", ") + query.slice(tokens[close].start);
 }
 
-/** Returns a log query with stage at the end of its pipeline, inside any parentheses and before any comment. */
-function appendStage(query, stage) {
+/** Returns the tokens of a log query, without the parentheses that close it. */
+function splitPipeline(query) {
   const tokens = splitTokens(query);
-  const parenthesisCount = tokens.findIndex((token) => token.text !== "(");
-  const { end } = tokens.at(-1 - parenthesisCount);
-  return `${query.slice(0, end)} | ${stage}${query.slice(end)}`;
+  return tokens.slice(0, tokens.length - tokens.findIndex((token) => token.text !== "("));
+}
+
+/** Returns a log query with text at the end of its pipeline, inside any parentheses and before any comment. */
+function extendPipeline(query, text) {
+  const { end } = splitPipeline(query).at(-1);
+  return `${query.slice(0, end)} ${text}${query.slice(end)}`;
+}
+
+export const appendStage = (query, stage) => extendPipeline(query, `| ${stage}`);
+
+export const appendLineFilter = (query, operator, text) => extendPipeline(query, `${operator} ${JSON.stringify(text)}`);
+
+/** Returns the value of the filter on detected_level that ends a log query, if there is one, and the query without it. */
+export function splitLevelFilter(query) {
+  const [previous, pipe, name, operator, value] = splitPipeline(query).slice(-5);
+  if (!isString(value) || pipe.text + name.text + operator.text !== "|detected_level=") return { unfiltered: query };
+  return { level: unquoteString(value.text), unfiltered: query.slice(0, previous.end) + query.slice(value.end) };
+}
+
+export function changesLabels(query) {
+  const tokens = splitTokens(query);
+  return tokens.some(({ text }, index) => tokens[index - 1]?.text === "|" && /^(drop|keep|label_format)$/i.test(text));
+}
+
+/** Returns input if it is empty or meant as LogQL, and otherwise a search for it in all streams. Words ignore case. */
+export function convertToLogql(input) {
+  const texts = splitTokens(input).map((token) => token.text);
+  const startsSelector = (text, index) =>
+    text === "{" && (index === 0 || texts[index - 1] === "(") && !texts[index + 1]?.startsWith('"');
+  const startsVector = (text, index) => text.toLowerCase() === "vector" && texts[index + 1] === "(";
+  const text = input.trim();
+  if (text === "" || texts.some(startsSelector) || texts.some(startsVector)) return input;
+  const selector = '{service_name=~".+"}';
+  if (/^[|!][=~>]\s*["`]/.test(text)) return `${selector} ${text}`;
+  return /^[\p{L} ]+$/u.test(text)
+    ? appendLineFilter(selector, "|~", `(?i)${text}`)
+    : appendLineFilter(selector, "|=", text);
 }
 
 export function appendLabelFilter(query, name, value) {

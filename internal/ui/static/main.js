@@ -1,16 +1,19 @@
 // Connects the controls to the state. Every change goes through navigate, and showState renders the result.
 
+import { followAlerts } from "./alerts.js";
 import { ApiClient } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { formatExactTime } from "./format.js";
 import { showLabels } from "./labels.js";
-import { setMatcher } from "./logql.js";
+import { convertToLogql, setMatcher } from "./logql.js";
+import { trackPosition } from "./position.js";
 import { followRing } from "./ring.js";
 import { showSearch, showWarning } from "./search.js";
-import { readState, resolveRange, writeState } from "./state.js";
+import { readState, resolveRange, views, writeState } from "./state.js";
+import { followUsage } from "./usage.js";
 
 const tokenStorageKey = "ringlog.token";
-const views = ["logs", "ring"];
+const viewFollowers = { alerts: followAlerts, usage: followUsage, ring: followRing };
 const searchForm = getElement("search-form");
 const queryInput = getElement("query");
 const sinceSelect = getElement("since");
@@ -19,9 +22,14 @@ const endInput = getElement("end");
 const tenantInput = getElement("tenant");
 const tokenInput = getElement("token");
 const liveButton = getElement("live");
+const narrowScreen = matchMedia("(max-width: 800px)");
 
 /** Cancels the requests, timers and workers of the state that is shown. */
 let abortController = new AbortController();
+
+let savePosition;
+/** Maps each token that has been accepted for reads to its tenant. */
+const tokenTenants = new Map();
 
 /** Maps each time input to the {time, text} that it was given. A local time is ambiguous when the clocks go back. */
 const shownTimes = new Map();
@@ -39,16 +47,33 @@ function readTime(input) {
 
 function readControls() {
   return {
-    tenant: tenantInput.value.trim(),
-    query: queryInput.value.trim(),
+    tenant: tenantInput.readOnly ? "" : tenantInput.value.trim(),
+    query: convertToLogql(queryInput.value.trim()),
     since: Number(sinceSelect.value),
     start: readTime(startInput),
     end: readTime(endInput),
   };
 }
 
+/** A tenant's token determines the tenant, and cannot read the ring. */
+function showTenant({ tenant, token }) {
+  const tokenTenant = tokenTenants.get(token);
+  tenantInput.value = tenant || (tokenTenant ?? "");
+  tenantInput.placeholder = token ? "" : "default";
+  tenantInput.readOnly = tenantInput.value === tokenTenant;
+  getElement("ring-tab").hidden = tokenTenant !== undefined;
+}
+
+async function identifyTenant(api) {
+  if (!api.token || tokenTenants.has(api.token)) return;
+  // The view reports a refused token itself.
+  const { tenant } = await api.fetchJson("loki/api/v1/drilldown-limits").catch(() => ({}));
+  if (!tenant) return;
+  tokenTenants.set(api.token, tenant);
+  showTenant(api);
+}
+
 function showControls(state, range) {
-  tenantInput.value = state.tenant;
   queryInput.value = state.query;
   const since = String(state.since || "");
   if (![...sinceSelect.options].some((option) => option.value === since)) {
@@ -65,20 +90,34 @@ function showControls(state, range) {
   }
 }
 
+function collapseLabelsIfNarrow() {
+  getElement("label-browser").open = !narrowScreen.matches;
+}
+
 /** allowsPartial is not part of the state, so that no link and no later search gets a partial answer unasked. */
-function showState({ allowsPartial = false } = {}) {
+function showState({ allowsPartial = false, position } = {}) {
   abortController.abort();
   abortController = new AbortController();
   const state = readState();
-  const range = resolveRange(state);
+  const range = position && !state.isLive ? position.range : resolveRange(state);
+  savePosition = trackPosition(range, abortController.signal);
   const api = new ApiClient(state.tenant, tokenInput.value.trim(), abortController.signal);
   if (allowsPartial) api.reportPartialAnswer = showWarning;
   showControls(state, range);
-  if (state.view === "ring") {
-    followRing(api);
+  showTenant(api);
+  identifyTenant(api);
+  if (state.view !== "logs") {
+    viewFollowers[state.view](api);
     return;
   }
-  const search = { api, query: state.query, range, isLive: state.isLive, navigate };
+  const search = {
+    ...state,
+    api,
+    range,
+    position,
+    navigate,
+    getTenant: () => api.tenant || tokenTenants.get(api.token),
+  };
   showSearch(search, state.error).then(() => {
     if (!state.isLive || state.query === "" || state.error || api.signal.aborted) return;
     // The tail has ended, or could not start.
@@ -86,14 +125,16 @@ function showState({ allowsPartial = false } = {}) {
     liveButton.setAttribute("aria-pressed", false);
   });
   showLabels(search, (name, value) => {
-    navigate({ query: setMatcher(queryInput.value, name, value) });
+    navigate({ query: setMatcher(readControls().query, name, value) });
+    collapseLabelsIfNarrow();
     queryInput.focus();
   });
 }
 
 /** Applies the controls' values, and then changes, to the state. */
 function navigate(changes = {}) {
-  writeState({ ...readState(), ...readControls(), ...changes });
+  savePosition();
+  writeState({ ...readState(), ...readControls(), line: null, ...changes });
   showState();
 }
 
@@ -120,7 +161,10 @@ addEventListener("keydown", (event) => {
   event.preventDefault();
   queryInput.focus();
 });
-addEventListener("popstate", () => showState());
+addEventListener("popstate", (event) => showState({ position: event.state }));
+narrowScreen.addEventListener("change", collapseLabelsIfNarrow);
 
+history.scrollRestoration = "manual";
+collapseLabelsIfNarrow();
 tokenInput.value = sessionStorage.getItem(tokenStorageKey) ?? "";
 showState();

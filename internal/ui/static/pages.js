@@ -1,16 +1,17 @@
 // The pages of a log query.
 
-import { isTooLarge } from "./api.js";
+import { decodeEntries, isTooLarge } from "./api.js";
 
 const pageSize = 200;
+const bulkPageSize = 10_000;
 const conflictStatus = 409;
 
 /**
  * Returns the data of query_range for one page, with its parameters and limit. The page is smaller if the node has no
  * memory for a whole one.
  */
-export async function fetchPage(api, parameters) {
-  for (let limit = pageSize; ; limit = Math.ceil(limit / 4)) {
+export async function fetchPage(api, parameters, maxSize = pageSize) {
+  for (let limit = maxSize; ; limit = Math.ceil(limit / 4)) {
     try {
       return { ...(await api.fetchRange({ ...parameters, limit })), parameters, limit };
     } catch (error) {
@@ -23,12 +24,27 @@ export async function fetchPage(api, parameters) {
  * Returns the page that follows a full page. If a push has changed the entries with the last timestamp of that page,
  * the result has parameters.rewind, and replaces all entries with that timestamp.
  */
-export async function fetchNextPage(api, { parameters, cursor }) {
+export async function fetchNextPage(api, { parameters, cursor }, maxSize) {
   if (!cursor) throw new Error("The last response lacks the header X-Ringlog-Cursor. A proxy must pass it on.");
   try {
-    return await fetchPage(api, { ...parameters, cursor, rewind: false });
+    return await fetchPage(api, { ...parameters, cursor, rewind: false }, maxSize);
   } catch (error) {
     if (error.status !== conflictStatus) throw error;
-    return fetchPage(api, { ...parameters, cursor, rewind: true });
+    return fetchPage(api, { ...parameters, cursor, rewind: true }, maxSize);
+  }
+}
+
+/** Returns how many of the entries of the earlier pages stay valid beside page. */
+export const countKeptEntries = (entries, page) =>
+  page.parameters.rewind ? entries.findIndex((entry) => entry.timestamp === entries.at(-1).timestamp) : entries.length;
+
+/** Returns the first maxCount entries of a log query. */
+export async function fetchEntries(api, parameters, maxCount) {
+  const maxSize = Math.min(maxCount, bulkPageSize);
+  let entries = [];
+  for (let page = await fetchPage(api, parameters, maxSize); ; page = await fetchNextPage(api, page, maxSize)) {
+    const added = decodeEntries(page.result, parameters.direction);
+    entries = entries.slice(0, countKeptEntries(entries, page)).concat(added);
+    if (added.length < page.limit || entries.length >= maxCount) return entries.slice(0, maxCount);
   }
 }

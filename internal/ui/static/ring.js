@@ -1,7 +1,8 @@
 // The ring view: the nodes, their load, and the replicas of each partition.
 
-import { createElement, createSvgElement, getElement, reportFailure } from "./dom.js";
+import { createBadge, createElement, createMeter, createSummary, createSvgElement, createTable } from "./dom.js";
 import { formatBytes, formatCount, formatNumber } from "./format.js";
+import { pollView } from "./poll.js";
 import { getPaletteColor } from "./series.js";
 
 const refreshInterval = 3000;
@@ -9,22 +10,17 @@ const refreshInterval = 3000;
 const requestTimeout = 8000;
 /** The radius of the circle for each replica rank. */
 const radii = [132, 118, 104];
-const errorElement = getElement("ring-error");
-const ringElement = getElement("ring");
 
-function createSummary({ nodes, partitions, version, controller }) {
+function createRingSummary({ nodes, partitions, version, controller }) {
   const formatShare = (items, predicate) => `${items.filter(predicate).length} of ${items.length}`;
   const members = nodes.filter((node) => node.state !== "removed");
-  const values = {
+  return createSummary({
     "Nodes ready": formatShare(members, (node) => node.ready),
     "Partitions with a quorum": formatShare(partitions, (partition) => partition.has_quorum),
     "Partitions draining": formatNumber(partitions.filter((partition) => partition.draining).length),
     "Ring version": formatNumber(version),
     Controller: controller || "none",
-  };
-  const createCard = ([name, value]) =>
-    createElement("div", { class: "panel" }, createElement("dt", {}, name), createElement("dd", {}, value));
-  return createElement("dl", { class: "summary" }, Object.entries(values).map(createCard));
+  });
 }
 
 /** Draws each partition as three arcs, in the colors of its replicas' nodes. */
@@ -61,22 +57,18 @@ function createStateBadge(node) {
   let [text, color] = [node.state, node.state === "active" ? "info" : "unknown"];
   if (node.state === "active" && !node.reachable) [text, color] = ["unreachable", "error"];
   else if (node.state === "active" && !node.ready) [text, color] = ["not ready", "warn"];
-  return createElement("span", { class: `badge color-${color}`, title: node.not_ready_reason ?? "" }, text);
+  return createBadge(text, color, node.not_ready_reason);
 }
 
-function createMeter(fraction, text) {
-  const bar = createElement("span");
-  bar.style.width = `${Math.min(fraction, 1) * 100}%`;
-  return [createElement("span", { class: `meter color-${fraction > 0.85 ? "error" : "debug"}` }, bar), text];
-}
+const createLoadMeter = (fraction, text) => createMeter(fraction, text, fraction > 0.85 ? "error" : "debug");
 
-function createNodeRow(node, color) {
+function createNodeCells(node, color) {
   const load = [
-    createMeter(node.cpu_load, `${Math.round(node.cpu_load * 100)}% of ${formatCount(node.cpu_count, "core")}`),
-    createMeter(node.memory_bytes / node.memory_limit_bytes, formatBytes(node.memory_bytes)),
+    createLoadMeter(node.cpu_load, `${Math.round(node.cpu_load * 100)}% of ${formatCount(node.cpu_count, "core")}`),
+    createLoadMeter(node.memory_bytes / node.memory_limit_bytes, formatBytes(node.memory_bytes)),
     formatBytes(node.backlog_bytes),
   ];
-  const cells = [
+  return [
     createElement("span", { class: `swatch color-${color}`, title: node.http_address }, node.id),
     node.zone,
     node.roles,
@@ -84,44 +76,26 @@ function createNodeRow(node, color) {
     formatNumber(node.replica_count),
     ...load.map((content) => (node.reachable ? content : "–")),
   ];
-  return createElement(
-    "tr",
-    {},
-    cells.map((content) => createElement("td", {}, content)),
-  );
 }
 
-function createNodeTable({ nodes }, nodeColors) {
+function createWarning({ bucket_error: bucketError, partitions }) {
+  const lostCount = partitions.filter((partition) => !partition.has_quorum).length;
+  const warnings = [
+    bucketError &&
+      `This node cannot read the bucket, so the ring may be out of date, and flushes and searches of older lines may fail. Cause: ${bucketError}`,
+    lostCount > 0 && `${formatCount(lostCount, "partition")} without a quorum: pushes and searches may fail.`,
+  ];
+  return createElement("p", { class: "error", role: "alert" }, warnings.filter(Boolean).join("\n"));
+}
+
+function createContent(ring) {
+  const nodeColors = new Map(ring.nodes.map((node, index) => [node.id, getPaletteColor(index)]));
   const titles = ["Node", "Zone", "Roles", "State", "Replicas", "CPU", "Memory", "Unflushed"];
-  const header = createElement(
-    "tr",
-    {},
-    titles.map((title) => createElement("th", {}, title)),
-  );
-  const rows = nodes.map((node) => createNodeRow(node, nodeColors.get(node.id)));
-  const table = createElement("table", {}, createElement("thead", {}, header), createElement("tbody", {}, rows));
-  return createElement("div", { class: "panel table" }, table);
+  const rows = ring.nodes.map((node) => createNodeCells(node, nodeColors.get(node.id)));
+  return [createWarning(ring), createRingSummary(ring), createDiagram(ring, nodeColors), createTable(titles, rows)];
 }
 
-/** Shows the ring, and refreshes it while the page is visible, until api.signal is aborted. An old ring is removed. */
-export async function followRing(api) {
-  const showRing = async () => {
-    const ring = await api.fetchJson("admin/ring", { timeout: requestTimeout }).catch((error) => {
-      if (!api.signal.aborted) ringElement.replaceChildren();
-      throw error;
-    });
-    const nodeColors = new Map(ring.nodes.map((node, index) => [node.id, getPaletteColor(index)]));
-    errorElement.textContent = "";
-    ringElement.replaceChildren(
-      createSummary(ring),
-      createDiagram(ring, nodeColors),
-      createNodeTable(ring, nodeColors),
-    );
-  };
-  ringElement.replaceChildren();
-  while (!api.signal.aborted) {
-    if (document.hidden) ringElement.replaceChildren();
-    else await reportFailure(errorElement, showRing);
-    await new Promise((resolve) => setTimeout(resolve, refreshInterval));
-  }
-}
+export const followRing = (api) =>
+  pollView("ring", refreshInterval, api.signal, async () =>
+    createContent(await api.fetchJson("admin/ring", { timeout: requestTimeout })),
+  );

@@ -1,12 +1,17 @@
-// The results of the query box. A search is {api, query, range, isLive, navigate}.
+// The results of the query box. A search is a state with {api, range, position, navigate, getTenant}.
 
 import { decodeEntries, encodeRange, hasPartialAnswer } from "./api.js";
 import { showChart } from "./chart.js";
-import { createElement, getElement, reportFailure } from "./dom.js";
+import { createButton, createElement, createNotice, getElement, reportFailure } from "./dom.js";
+import { createLogDownloadButtons, createMetricDownloadButton } from "./download.js";
 import { createRowFactory } from "./entries.js";
-import { formatBytes, formatCount, formatNumber } from "./format.js";
-import { fetchNextPage, fetchPage } from "./pages.js";
+import { formatBytes, formatCount, formatNumber, toMilliseconds } from "./format.js";
+import { appendLabelFilter, splitLevelFilter } from "./logql.js";
+import { countKeptEntries, fetchNextPage, fetchPage } from "./pages.js";
+import { fetchPatternTable } from "./patterns.js";
+import { findRow, openRow, restorePosition } from "./position.js";
 import { buildMetricChart, chooseSteps, fetchMatrix, fetchVolumeChart, maxSeriesCount } from "./series.js";
+import { formatStateUrl } from "./state.js";
 import { followTail } from "./tail.js";
 
 const slowAnswerDelay = 10_000;
@@ -18,9 +23,27 @@ const statusElement = getElement("search-status");
 const noticeElement = getElement("search-notice");
 const entriesElement = getElement("entries");
 const loadMoreButton = getElement("load-more");
+const pageErrorElement = getElement("load-more-error");
+const actionsElement = getElement("search-actions");
+const actionStatusElement = getElement("action-status");
+const patternsElement = getElement("patterns");
 
-function showNotice(title, text) {
-  noticeElement.replaceChildren(createElement("h2", {}, title), createElement("p", {}, text));
+function showNotice(title, text, className = "notice") {
+  noticeElement.className = className;
+  noticeElement.replaceChildren(...createNotice(title, text));
+}
+
+/** The clipboard needs HTTPS and a permission, so the link is also shown. */
+async function copyLink(search) {
+  const state = { ...search, ...search.range, since: 0, tenant: search.getTenant() };
+  const { href } = new URL(formatStateUrl(state), location.href);
+  const field = createElement("input", { readonly: "", value: href, "aria-label": "Link with a fixed range" });
+  actionStatusElement.replaceChildren(field);
+  field.select();
+  await navigator.clipboard?.writeText(href).then(
+    () => field.after("Copied"),
+    () => {},
+  );
 }
 
 function showZoomableChart({ api, navigate }, chart) {
@@ -34,41 +57,91 @@ function formatStatistics({ summary }) {
 function showMetricResult(search, { result, stats }, steps) {
   const limitText = result.length > maxSeriesCount ? `, of which the first ${maxSeriesCount} are drawn` : "";
   statusElement.textContent = `${formatNumber(result.length)} series${limitText} · ${formatStatistics(stats)}`;
+  actionsElement.append(createMetricDownloadButton(search, result));
   showZoomableChart(search, buildMetricChart(result, search.range, steps));
+  if (search.position) restorePosition(search.position);
 }
 
-async function showLogResult(search, firstPage) {
-  const { api } = search;
+async function showVolumeChart(search) {
+  // The placeholder has the chart's height, so that the rows do not move when it arrives.
+  chartElement.replaceChildren(createElement("p", { class: "placeholder" }, "Counting lines…"));
+  const { level: selectedName, unfiltered } = splitLevelFilter(search.query);
+  const selectSeries = (level) =>
+    search.navigate({
+      query: level === selectedName ? unfiltered : appendLabelFilter(unfiltered, "detected_level", level),
+    });
+  showZoomableChart(search, { ...(await fetchVolumeChart(search)), selectedName, selectSeries });
+}
+
+async function showLines(search, firstPage) {
+  const { api, position, line } = search;
   const createRow = createRowFactory(search);
-  const timestamps = [];
+  const entries = [];
   let lastPage;
   const appendPage = (page) => {
     lastPage = page;
-    if (page.parameters.rewind) {
-      const removedCount = timestamps.splice(timestamps.indexOf(timestamps.at(-1))).length;
-      for (let index = 0; index < removedCount; index++) entriesElement.lastElementChild.remove();
-    }
-    const entries = decodeEntries(page.result);
-    timestamps.push(...entries.map((entry) => entry.timestamp));
-    entriesElement.append(...entries.map(createRow));
-    loadMoreButton.hidden = entries.length < page.limit;
-    const lineCount = formatCount(entriesElement.childElementCount, "line");
+    entries.length = countKeptEntries(entries, page);
+    while (entriesElement.childElementCount > entries.length) entriesElement.lastElementChild.remove();
+    const added = decodeEntries(page.result);
+    entries.push(...added);
+    entriesElement.append(...added.map(createRow));
+    loadMoreButton.hidden = added.length < page.limit;
+    const lineCount = formatCount(entries.length, "line");
     statusElement.textContent = `${loadMoreButton.hidden ? "" : "Newest "}${lineCount} · ${formatStatistics(page.stats)}`;
   };
   let isLoading = false;
-  const loadNextPage = async () => {
+  const loadPagesWhile = async (needsMore) => {
     if (isLoading) return;
     isLoading = true;
-    errorElement.textContent = "";
-    await reportFailure(errorElement, async () => appendPage(await fetchNextPage(api, lastPage)));
+    pageErrorElement.textContent = "";
+    await reportFailure(pageErrorElement, async () => {
+      while (!loadMoreButton.hidden && needsMore()) appendPage(await fetchNextPage(api, lastPage));
+    });
+    if (pageErrorElement.textContent) loadMoreButton.scrollIntoView({ block: "nearest" });
     isLoading = false;
+  };
+  const loadNextPage = () => {
+    const previousPage = lastPage;
+    loadPagesWhile(() => lastPage === previousPage);
   };
   loadMoreButton.addEventListener("click", loadNextPage, { signal: api.signal });
   appendPage(firstPage);
+  if (position) {
+    await loadPagesWhile(() => entries.length < position.rowCount);
+    if (!api.signal.aborted) await restorePosition(position);
+  } else if (line) {
+    // The range of a link ends with the millisecond of its line.
+    await loadPagesWhile(() => !findRow(line) && toMilliseconds(entries.at(-1).timestamp) === search.range.end - 1);
+    if (!api.signal.aborted) await showLinkedRow(findRow(line));
+  }
+}
 
-  // The placeholder has the chart's height, so that the rows do not move when it arrives.
-  chartElement.replaceChildren(createElement("p", { class: "placeholder" }, "Counting lines…"));
-  await reportFailure(chartElement, async () => showZoomableChart(search, await fetchVolumeChart(search)));
+async function showLinkedRow(row) {
+  if (!row) return showNotice("The linked line is missing", "It may have expired, or been deleted.", "warning");
+  row.classList.add("linked");
+  await openRow(row);
+  row.scrollIntoView({ block: "nearest" });
+}
+
+async function showPatterns(search) {
+  statusElement.textContent = "Patterns come from a sample of the lines, so rare ones may be missing";
+  patternsElement.textContent = "Detecting patterns…";
+  await reportFailure(patternsElement, async () => {
+    patternsElement.replaceChildren(await fetchPatternTable(search));
+    if (search.position) await restorePosition(search.position);
+  });
+}
+
+async function showLogResult(search, firstPage) {
+  const { showsPatterns, navigate } = search;
+  actionsElement.prepend(
+    createButton("Patterns", () => navigate({ showsPatterns: !showsPatterns }), { "aria-pressed": showsPatterns }),
+  );
+  actionsElement.append(...createLogDownloadButtons(search));
+  await Promise.all([
+    reportFailure(chartElement, () => showVolumeChart(search)),
+    showsPatterns ? showPatterns(search) : showLines(search, firstPage),
+  ]);
 }
 
 /** Returns the result of the promise answer, and shows meanwhile that the page is waiting. */
@@ -102,10 +175,12 @@ async function runSearch(search) {
   const isLogQuery = data.resultType === "streams";
   if (isLive && !isLogQuery) throw new Error("Live mode needs a log query, not a metric query.");
   if (isLive) return followTail(search, entriesElement, statusElement, errorElement);
+  actionsElement.append(createButton("Copy link", () => copyLink(search)));
   if (steps.step > steps.window) {
     showNotice(
       "The steps skip lines",
       `The step of ${formatNumber(steps.step / 1000)} s exceeds the window of ${formatNumber(steps.window / 1000)} s, so lines between the windows are not counted. Use a longer window or a shorter time range.`,
+      "warning",
     );
   } else if (data.result.length === 0) showNotice("No results", "Nothing matches the query in this time range.");
   if (data.result.length === 0) return;
@@ -119,13 +194,11 @@ export function showWarning(warning) {
 
 /** Returns when nothing more will be shown for search. urlError, unless it is empty, is shown in its place. */
 export async function showSearch(search, urlError) {
-  for (const element of [chartElement, errorElement, warningElement, statusElement, noticeElement, entriesElement]) {
-    element.replaceChildren();
-  }
+  for (const element of document.querySelectorAll("[data-result]")) element.replaceChildren();
   loadMoreButton.hidden = true;
   partialButton.hidden = true;
   if (urlError) errorElement.textContent = urlError;
   else if (search.query.trim() === "")
-    showNotice("Search your logs", "Select a label value, or type a LogQL query and press Enter.");
+    showNotice("Search your logs", "Type a word, an ID or a LogQL query and press Enter, or select a label value.");
   else await reportFailure(errorElement, () => runSearch(search));
 }

@@ -1,13 +1,14 @@
 // Turns the results of metric queries into charts.
 
 import { encodeRange, isTooLarge } from "./api.js";
-import { toNanoseconds } from "./format.js";
+import { parseSampleValue, toNanoseconds } from "./format.js";
 import { getLevel, hasCustomLevel, levels } from "./levels.js";
 import { buildVolumeQuery, findShortestWindow, formatLabels } from "./logql.js";
 
 const defaultStepCount = 250;
 /** The limit of the server. */
-const maxStepCount = 11_000;
+const maxRequestStepCount = 11_000;
+const maxStepCount = 4 * maxRequestStepCount;
 const paletteSize = 8;
 export const maxSeriesCount = 100;
 
@@ -27,19 +28,34 @@ export function chooseSteps({ query, range }, stepLimit = maxStepCount) {
   return { start: range.start + (Number.isFinite(window) ? duration % step : 0), end: range.end, step, window };
 }
 
+/** Returns the data of query_range for steps, from as many requests as the server's limit needs. */
+async function fetchSteps({ api, query }, steps) {
+  const fetchPart = (range) =>
+    api.fetchData("query_range", { query, ...encodeRange(range), step: `${steps.step}ms`, limit: 1 });
+  const partDuration = maxRequestStepCount * steps.step;
+  if (steps.end - steps.start <= partDuration) return { ...(await fetchPart(steps)), steps };
+  const seriesByName = new Map();
+  const summary = { totalBytesProcessed: 0, execTime: 0 };
+  for (let start = steps.start; start <= steps.end; start += partDuration) {
+    const { result, stats } = await fetchPart({ start, end: Math.min(start + partDuration - steps.step, steps.end) });
+    for (const name of Object.keys(summary)) summary[name] += stats.summary[name];
+    for (const { metric, values } of result) {
+      const name = formatLabels(metric);
+      seriesByName.set(name, { metric, values: (seriesByName.get(name)?.values ?? []).concat(values) });
+    }
+  }
+  return { resultType: "matrix", result: [...seriesByName.values()], stats: { summary }, steps };
+}
+
 /** Returns the data of query_range with its steps, which are fewer if the node has no memory for those of chooseSteps. */
 export async function fetchMatrix(search) {
-  const fetchSteps = async (steps) => {
-    const parameters = { query: search.query, ...encodeRange(steps), step: `${steps.step}ms`, limit: 1 };
-    return { ...(await search.api.fetchData("query_range", parameters)), steps };
-  };
   const steps = chooseSteps(search);
   const fewerSteps = chooseSteps(search, defaultStepCount);
   try {
-    return await fetchSteps(steps);
+    return await fetchSteps(search, steps);
   } catch (error) {
     if (fewerSteps.step === steps.step || !isTooLarge(error)) throw error;
-    return fetchSteps(fewerSteps);
+    return fetchSteps(search, fewerSteps);
   }
 }
 
@@ -47,16 +63,17 @@ const listTimes = (start, step, length) => Array.from({ length }, (_, index) => 
 
 const getPointIndex = (seconds, start, step) => Math.round((seconds * 1000 - start) / step);
 
-/** Returns the line chart of a matrix result. The legend shows the last value of each series. */
+/** Returns the line chart of a matrix result. The legend shows the last value of each series, and when it has ended. */
 export function buildMetricChart(matrix, range, { start, end, step }) {
+  const times = listTimes(start, step, Math.floor((end - start) / step) + 1);
   const series = matrix.slice(0, maxSeriesCount).map(({ metric, values: samples }, seriesIndex) => {
     const values = [];
     for (const [seconds, text] of samples) {
-      values[getPointIndex(seconds, start, step)] = Number(text.replace("Inf", "Infinity"));
+      values[getPointIndex(seconds, start, step)] = parseSampleValue(text);
     }
-    return { name: formatLabels(metric), color: getPaletteColor(seriesIndex), values, summary: values.at(-1) };
+    const endTime = values.length < times.length ? times[values.length - 1] : undefined;
+    return { name: formatLabels(metric), color: getPaletteColor(seriesIndex), values, summary: values.at(-1), endTime };
   });
-  const times = listTimes(start, step, Math.floor((end - start) / step) + 1);
   return { range, series, times, isStacked: false };
 }
 

@@ -1,9 +1,12 @@
 // The page's state, which is exactly what its URL holds. The token is not part of it.
 //
-// A state is {view, tenant, query, isLive, since, start, end}. The time range is the last `since` seconds or, if
-// `since` is 0, from `start` to `end` in Unix milliseconds. readState adds `error`, which
-// describes an invalid range and is otherwise empty.
+// A state is {view, tenant, query, isLive, showsPatterns, line, since, start, end}. The time range is the last `since`
+// seconds or, if `since` is 0, from `start` to `end` in Unix milliseconds. `line` is the ID of a row to open. readState
+// adds `error`, which describes an invalid range and is otherwise empty.
 
+import { convertToLogql } from "./logql.js";
+
+export const views = ["logs", "alerts", "usage", "ring"];
 const defaultSince = 900;
 
 const timePattern = /^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,3}0*)?)?(Z|[+-]\d\d:\d\d)?)?$/i;
@@ -29,10 +32,12 @@ export function readState() {
   }
   const relativeSince = isSinceValid ? since : defaultSince;
   return {
-    view: parameters.get("view") === "ring" ? "ring" : "logs",
+    view: views.find((view) => view === parameters.get("view")) ?? "logs",
     tenant: parameters.get("tenant") ?? "",
-    query: parameters.get("query") ?? "",
+    query: convertToLogql(parameters.get("query") ?? ""),
     isLive: parameters.has("live"),
+    showsPatterns: parameters.has("patterns"),
+    line: parameters.get("line"),
     since: isFixed ? 0 : relativeSince,
     start,
     end,
@@ -40,18 +45,25 @@ export function readState() {
   };
 }
 
-/** Adds a history entry, or replaces the current one, unless the URL already holds state. */
-export function writeState(state, { replacesEntry = false } = {}) {
+/** Returns a relative URL. */
+export function formatStateUrl(state) {
   const parameters = {
-    view: state.view === "ring" && "ring",
+    view: state.view !== "logs" && state.view,
     tenant: state.tenant,
     query: state.query,
     live: state.isLive && "1",
     since: state.since,
     start: !state.since && new Date(state.start).toISOString(),
     end: !state.since && new Date(state.end).toISOString(),
+    patterns: state.showsPatterns && "1",
+    line: state.line,
   };
-  const search = `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
+  return `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
+}
+
+/** Adds a history entry, or replaces the current one, unless the URL already holds state. */
+export function writeState(state, { replacesEntry = false } = {}) {
+  const search = formatStateUrl(state);
   if (search !== location.search) history[replacesEntry ? "replaceState" : "pushState"](null, "", search);
 }
 

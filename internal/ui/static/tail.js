@@ -1,5 +1,5 @@
 import { decodeEntries } from "./api.js";
-import { getElement } from "./dom.js";
+import { getElement, hasSelection } from "./dom.js";
 import { createRowFactory } from "./entries.js";
 import { formatCount, formatNumber, toNanoseconds } from "./format.js";
 
@@ -15,6 +15,7 @@ const identityBytes = 8;
 /** The least number of entries before the position that a history remembers. A resent push arrives again. */
 const minHistorySize = 100_000;
 const liveButton = getElement("live");
+const resumeButton = getElement("resume");
 
 /** Recognizes the entries that earlier connections have delivered. A new one repeats about the last minute. */
 class TailHistory {
@@ -103,10 +104,18 @@ export async function followTail(search, entriesElement, statusElement, errorEle
   let receivedCount = 0;
   let droppedCount = 0;
   let reconnectDelay = minReconnectDelay;
+  let shown = {};
+  /** The entries that have arrived while a row was open or selected, newest first. */
+  let heldEntries = [];
+  let heldCount = 0;
+  const isPaused = () => entriesElement.querySelector("[open]") !== null || hasSelection(entriesElement);
   const showState = (state, warning = "") => {
+    shown = { state, warning };
     liveButton.classList.toggle("connected", state === "Live");
     errorElement.textContent = warning;
-    const parts = [state, `${formatCount(receivedCount, "line")} received`];
+    resumeButton.hidden = !isPaused();
+    resumeButton.textContent = `Resume (${formatCount(heldCount, "new line")})`;
+    const parts = [state === "Live" && isPaused() ? "Paused" : state, `${formatCount(receivedCount, "line")} received`];
     if (receivedCount > maxRowCount) parts.push(`the last ${formatNumber(maxRowCount)} are shown`);
     if (droppedCount > 0) parts.push(`at least ${formatCount(droppedCount, "line")} dropped by the server`);
     statusElement.textContent = parts.join(" · ");
@@ -114,7 +123,26 @@ export async function followTail(search, entriesElement, statusElement, errorEle
   const clearState = () => {
     liveButton.classList.remove("connected");
     statusElement.textContent = "";
+    resumeButton.hidden = true;
+    shown = {};
   };
+  const showHeldEntries = () => {
+    if (!isPaused()) {
+      entriesElement.prepend(...heldEntries.splice(0).map(createRow));
+      while (entriesElement.childElementCount > maxRowCount) entriesElement.lastElementChild.remove();
+      heldCount = 0;
+    }
+    if (shown.state) showState(shown.state, shown.warning);
+  };
+  const resumeTail = () => {
+    getSelection().removeAllRanges();
+    for (const row of entriesElement.children) row.open = false;
+  };
+  const { signal } = api;
+  resumeButton.addEventListener("click", resumeTail, { signal });
+  entriesElement.addEventListener("toggle", showHeldEntries, { signal, capture: true });
+  const followSelection = () => resumeButton.hidden === isPaused() && showHeldEntries();
+  document.addEventListener("selectionchange", followSelection, { signal });
   const showSilence = () =>
     showState("Waiting", `The node has sent nothing for ${silenceWarningDelay / 1000} s, so new lines may be missing.`);
   const showFrame = (frame) => {
@@ -122,9 +150,10 @@ export async function followTail(search, entriesElement, statusElement, errorEle
     parameters.resume_from = frame.cursor;
     receivedCount += added.entries.length;
     droppedCount += added.droppedCount;
-    entriesElement.prepend(...added.entries.slice(0, maxRowCount).map(createRow));
-    while (entriesElement.childElementCount > maxRowCount) entriesElement.lastElementChild.remove();
-    showState("Live");
+    heldEntries = added.entries.concat(heldEntries).slice(0, maxRowCount);
+    heldCount += added.entries.length;
+    shown = { state: "Live" };
+    showHeldEntries();
   };
   api.signal.addEventListener("abort", clearState);
   showState("Connecting");

@@ -18,7 +18,7 @@ test("the steps of a metric query cover the range, or say that they do not", asy
       start: formatTime(baseTime + startOffset * 1000),
       end: formatTime(baseTime + endOffset * 1000),
     });
-  await waitForTexts(await openChart("1m", -86_200, 200), "#chart > .legend li", ["{}2"]);
+  await waitForTexts(await openChart("1m", -86_200, 200), "#chart > .legend :is(span, b)", ["{}", "2"]);
   await waitForTexts(await openChart("1h", -86_399, 1), "#chart > .legend li", ["{}2"]);
   const page = await openChart("1s", -86_200, 200);
   await page.locator("#search-notice").getByText("are not counted").waitFor();

@@ -1,0 +1,28 @@
+// The time, level and text of an entry.
+
+import { createElement } from "./dom.js";
+import { formatPreciseTime, toMilliseconds } from "./format.js";
+import { getLevel } from "./levels.js";
+
+// biome-ignore lint/suspicious/noControlCharactersInRegex: it matches the CSI, OSC and charset sequences of terminals
+const terminalSequencePattern = /\x1b(\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b]*(\x07|\x1b\\)|\([0-B])/g;
+
+export const removeTerminalSequences = (text) => text.replace(terminalSequencePattern, "");
+
+/** Returns the timestamp with an FNV-1a hash of the labels and the start of the line. */
+export function getEntryId({ timestamp, labels, line }) {
+  const text = JSON.stringify(labels) + line.length + line.slice(0, 10_000);
+  let hash = 0x811c9dc5;
+  for (let index = 0; index < text.length; index++) hash = Math.imul(hash ^ text.charCodeAt(index), 0x01000193);
+  return `${timestamp}-${(hash >>> 0).toString(36)}`;
+}
+
+export function createRowCells(entry) {
+  const level = getLevel({ ...entry.labels, ...entry.fields });
+  const cells = [
+    createElement("time", {}, formatPreciseTime(toMilliseconds(entry.timestamp))),
+    createElement("span", { class: "level" }, level === "unknown" ? "" : level),
+    createElement("span", { class: "line" }, removeTerminalSequences(entry.line)),
+  ];
+  return { className: `color-${level}`, cells };
+}
