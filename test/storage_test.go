@@ -114,7 +114,7 @@ func runWithEachDamage(t *testing.T, lines []string, repair func(cluster testClu
 	store := cluster.openBucket(t)
 	for _, prefix := range []string{"tenants/", "level0/"} {
 		for _, damage := range []string{"missing", "corrupt", "truncated"} {
-			// Each case has its own tenant, whose objects no node has cached.
+			// Each case has its own tenant, whose objects no node has in memory.
 			client := cluster.getClient(t, 1, damage+"-"+strings.Trim(prefix, "/"))
 			key := cluster.pushToOneObject(t, client, prefix, lines...)
 			original, _, err := store.Get(t.Context(), key, "")
@@ -134,6 +134,7 @@ func runWithEachDamage(t *testing.T, lines []string, repair func(cluster testClu
 				err = store.Put(t.Context(), key, damaged[:len(damaged)/4])
 			}
 			requireNoError(t, err)
+			cluster.clearDiskCaches(t)
 			client.get("query_range", `query={app="a"}`).requireStatus(http.StatusInternalServerError, key)
 			cluster.runAdmin(t, "verify").requireExit(1, key)
 

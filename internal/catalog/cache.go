@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -18,7 +19,7 @@ import (
 // that add entries to a manifest call invalidateOnAllNodes.
 type Marks map[string]uint64
 
-// ManifestTTL bounds the age of a cached manifest. It is well below the default deletion delay, so that readers
+// ManifestTTL bounds the age of a cached manifest while the bucket answers. It is well below the default deletion delay, so that readers
 // rarely meet a deleted object. Correctness does not depend on it.
 const ManifestTTL = time.Minute
 
@@ -100,12 +101,14 @@ type cachedRoot struct {
 	snapshot  rootSnapshot
 	startedAt uint64
 	readTime  time.Time
+	// isRefuted is set once a later read has found the manifest unreadable.
+	isRefuted atomic.Bool
 }
 
 // GetManifest returns a manifest of the tenant that is fresh enough for marks, from the cache if possible.
 func (s *Store) GetManifest(ctx context.Context, tenant string, marks Marks) (*Manifest, error) {
-	if manifest := s.getCachedManifest(tenant, s.freshness.observeMarks(tenant, marks)); manifest != nil {
-		return manifest, nil
+	if cached := s.getCachedRoot(tenant, s.freshness.observeMarks(tenant, marks)); cached != nil && !s.isExpired(cached) {
+		return s.newManifest(tenant, cached.snapshot), nil
 	}
 	return s.refreshManifest(ctx, tenant)
 }
@@ -125,17 +128,26 @@ func (s *Store) invalidateOnAllNodes(ctx context.Context, tenant string) error {
 	return nil
 }
 
-// getCachedManifest returns nil unless the cache has an unexpired root whose read started at or after required.
-func (s *Store) getCachedManifest(tenant string, required uint64) *Manifest {
-	cached, ok := s.roots.GetIfPresent(tenant)
-	if !ok || cached.startedAt < required || s.environment.MonotonicNow().Sub(cached.readTime) >= ManifestTTL {
+// getCachedRoot returns nil unless the cache has a root under key whose read started at or after required.
+func (s *Store) getCachedRoot(key string, required uint64) *cachedRoot {
+	cached, isCached := s.roots.GetIfPresent(key)
+	if !isCached || cached.startedAt < required || cached.isRefuted.Load() {
 		return nil
 	}
-	return s.newManifest(tenant, cached.snapshot)
+	return cached
+}
+
+func (s *Store) isExpired(cached *cachedRoot) bool {
+	return s.environment.MonotonicNow().Sub(cached.readTime) >= ManifestTTL
+}
+
+// newCachedRoot returns the entry for a read that starts now.
+func (s *Store) newCachedRoot() *cachedRoot {
+	return &cachedRoot{startedAt: s.freshness.getTime(), readTime: s.environment.MonotonicNow()}
 }
 
 func (s *Store) refreshManifest(ctx context.Context, tenant string) (*Manifest, error) {
-	refreshed := &cachedRoot{startedAt: s.freshness.getTime(), readTime: s.environment.MonotonicNow()}
+	refreshed := s.newCachedRoot()
 	var previous rootSnapshot
 	if cached, ok := s.roots.GetIfPresent(tenant); ok {
 		previous = cached.snapshot

@@ -102,3 +102,29 @@ func TestChangedSettingsInvalidateCachedManifests(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredManifestOutlastsAnOutageButNotDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := buckettest.NewMemory()
+		reader := New(Config{Bucket: memory})
+		replaceObjects(t, newTestStore(memory, PageLimits{}))
+		requireVersion(t, reader, Marks{"replica": 1}, 2)
+		requireFailure := func(marks Marks) {
+			t.Helper()
+			if _, err := reader.GetManifest(t.Context(), testTenant, marks); err == nil {
+				t.Errorf("GetManifest(%v) succeeded, expected an error", marks)
+			}
+		}
+		failRequest := func(context.Context, bucket.Operation, string, func() error) error { return context.DeadlineExceeded }
+		memory.SetHook(failRequest)
+		time.Sleep(ManifestTTL)
+		requireVersion(t, reader, Marks{"replica": 1}, 2)
+		requireFailure(Marks{"other replica": 1})
+
+		memory.SetHook(nil)
+		requireNoError(t, memory.Put(t.Context(), ManifestKey(testTenant), []byte("corrupt")))
+		requireFailure(Marks{"replica": 1})
+		memory.SetHook(failRequest)
+		requireFailure(Marks{"replica": 1})
+	})
+}

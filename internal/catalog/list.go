@@ -65,7 +65,7 @@ func (m *Manifest) VisitObjects(ctx context.Context, timeRange model.TimeRange, 
 func (m *Manifest) getPages(ctx context.Context, references []pageReference) ([]*page, error) {
 	pages := make([]*page, len(references))
 	err := m.store.environment.RunTasks(len(references), maxParallelPageReads, func(index int) (err error) {
-		pages[index], err = m.store.getPage(ctx, m.tenant, references[index].ID)
+		pages[index], err = m.getListedPage(ctx, references[index].ID)
 		return err
 	})
 	return pages, err

@@ -96,6 +96,8 @@ type Manifest struct {
 	deferralCount uint64
 	// deferred is the Deferred of the version marker.
 	deferred []Source
+	// usesPageCopies makes listings read pages from Peers before they try the bucket.
+	usesPageCopies bool
 }
 
 func (s *Store) newManifest(tenant string, snapshot rootSnapshot) *Manifest {

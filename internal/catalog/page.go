@@ -161,5 +161,9 @@ func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, conten
 	if err != nil {
 		return reference, err
 	}
-	return reference, s.bucket.Put(ctx, reference.ID.formatKey(tenant, pageSuffix), data)
+	key := reference.ID.formatKey(tenant, pageSuffix)
+	if s.IsRecent(reference.TimeRange.Max) {
+		s.peers.StoreCopy(ctx, Copy{Tenant: tenant, Key: key, Data: data})
+	}
+	return reference, s.bucket.Put(ctx, key, data)
 }

@@ -95,7 +95,7 @@ func (resolve RollupResolver) resolvesObject(object *Object) bool {
 }
 
 func (m *Manifest) appendUnresolved(ctx context.Context, unread, children []pageReference, resolve RollupResolver) ([]pageReference, error) {
-	if resolve == nil {
+	if resolve == nil || m.usesPageCopies {
 		return append(unread, children...), nil
 	}
 	err := m.store.visitRollups(ctx, m.tenant, children, func(child pageReference, rollup *Rollup) {

@@ -78,6 +78,8 @@ type Config struct {
 	GetSettingsVersion func() uint64
 	// RaiseMark increases a mark that the queries of every node pass to GetManifest. It is nil where no node runs.
 	RaiseMark func(context.Context) error
+	// Peers is nil where no node runs.
+	Peers Peers
 	// ShareRead lets a simulation replace the goroutine of a Catalog's shared read.
 	ShareRead ReadSharer
 	// PageLimits is for tests, which need deep manifests with few objects.
@@ -92,6 +94,7 @@ type Store struct {
 	lastSequence atomic.Uint64
 	freshness    freshnessTracker
 	raiseMark    func(context.Context) error
+	peers        Peers
 	versions     document.Tracker[markerPayload]
 	roots        *otter.Cache[string, *cachedRoot]
 	pages        *otter.Cache[string, *page]
@@ -119,6 +122,7 @@ func NewStore(config Config) *Store {
 		environment: environment,
 		limits:      config.PageLimits,
 		raiseMark:   config.RaiseMark,
+		peers:       config.Peers,
 		freshness:   freshnessTracker{getSettingsVersion: config.GetSettingsVersion},
 		roots: newCache(config.CacheBytes/4, func(cached *cachedRoot) int {
 			return cached.snapshot.Value.estimateMemory()

@@ -156,13 +156,14 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	change.Add = slices.SortedFunc(slices.Values(change.Add), compareObjects)
 	change.Remove = slices.SortedFunc(slices.Values(change.Remove), compareObjects)
 
+	t.store.prefetchObjects(ctx, change.Add)
 	base, err := t.refreshBase(ctx)
 	if err != nil {
 		return nil, err
 	}
 	attemptedBase := base
 	attemptCount := 0
-	_, err = base.update(ctx, func(current *Manifest, mayHaveApplied bool) (next *root, err error) {
+	committed, err := base.update(ctx, func(current *Manifest, mayHaveApplied bool) (next *root, err error) {
 		// A change without additions is safe to apply again: if the first PUT applied, it fails with ErrSuperseded.
 		if mayHaveApplied && len(change.Add) > 0 {
 			if hasApplied, err := current.resolveAttempt(ctx, attemptedBase, change); hasApplied || err != nil {
@@ -185,6 +186,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	if err != nil {
 		return nil, fmt.Errorf("commit to the manifest of tenant %q: %w", t.tenant, err)
 	}
+	committed.announceCommit(ctx, change)
 	for index := range change.Remove {
 		obsoleteKeys = append(obsoleteKeys, change.Remove[index].Key())
 	}

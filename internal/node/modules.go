@@ -24,6 +24,7 @@ func (s *services) listModules() []module.Module {
 		{Run: s.distributor.Run},
 		{Run: s.updateBackpressure},
 		{Run: s.diskCache.Run},
+		{RegisterMethods: s.recent.RegisterMethods, Run: s.recent.Run},
 		{Run: s.clock.Run},
 		{Run: s.stopWhenSuperseded},
 		{RegisterRoutes: s.registerUpgradeRoutes, Run: s.stopWhenOutdated},

@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/query/recent"
 	"ringlog/internal/vfs"
 )
 
-// An object that this node has built leaves its disk cache when no search has read it for this long. A round replaces a
-// level-0 object within seconds, and a file that is deleted so soon usually never reaches the disk.
+// An object that this node has built leaves its disk cache when no search has read it for this long, but a flush
+// stays until it is published. A round does that within seconds, and a file that is deleted so soon usually never reaches the disk.
 const (
 	level0IdleTimeout = 20 * time.Second
 	partIdleTimeout   = 3 * time.Hour
@@ -20,7 +22,9 @@ const (
 
 func (s *services) cacheObject(key string, data []byte) {
 	idleTimeout := partIdleTimeout
-	if catalog.IsLevel0Key(key) {
+	if _, id, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 && id.IsPack() {
+		idleTimeout = model.RecentWindow
+	} else if isLevel0 {
 		idleTimeout = level0IdleTimeout
 	}
 	s.diskCache.Write(key, []diskcache.Range{{Data: data}}, idleTimeout)
@@ -35,6 +39,14 @@ func (n *node) openDiskCache() *diskcache.Cache {
 		n.config.Logger.Warn("cannot open the disk cache; searches read the bucket instead", "error", err)
 	}
 	return cache
+}
+
+func (s *services) newRecentService() *recent.Service {
+	const bufferDivisor = 128
+	return recent.New(recent.Config{
+		Client: s.client, Peers: s.peers, Rings: s.rings, Bucket: s.bucket, DiskCache: s.diskCache, BufferBytes: s.memoryLimit / bufferDivisor,
+		Logger: s.logger,
+	})
 }
 
 func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {

@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/query/admission"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/query/recent"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
@@ -80,6 +81,7 @@ type services struct {
 	compactor    *compactor.Compactor
 	distributor  *distributor.Distributor
 	diskCache    *diskcache.Cache // Nil if its directory cannot be created.
+	recent       *recent.Service
 	querier      *query.Services
 	erasure      *erasure.Service
 	admission    *admission.Controller
@@ -246,12 +248,13 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.loadMonitor = n.newLoadMonitor(s)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
+	s.diskCache = n.openDiskCache()
+	s.recent = s.newRecentService()
 	s.catalog = catalog.New(catalog.Config{
 		Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion,
-		RaiseMark: s.rings.AdvanceRingVersion,
+		RaiseMark: s.rings.AdvanceRingVersion, Peers: s.recent,
 	})
 	s.usage = s.newUsageService()
-	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,
@@ -279,6 +282,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		}); err != nil {
 			return err
 		}
+		s.recent.Replicas = s.ingester
 	}
 	s.querier = n.newQuerier(s, replicas)
 	s.erasure = n.newErasure(s)

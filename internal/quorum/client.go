@@ -34,6 +34,7 @@ type Client struct {
 	environment Environment
 	rings       ring.Provider
 	incarnation model.Incarnation
+	retirements ring.Retirements
 
 	mutex      sync.Mutex
 	partitions map[model.PartitionID]*partitionState
@@ -93,7 +94,9 @@ func (s *partitionState) allocateTenantID(incarnation model.Incarnation, tenant 
 
 // NewClient returns the client of a production process, with a new writer incarnation.
 func NewClient(transportClient *transport.Client, rings ring.Provider) *Client {
-	return NewClientWithEnvironment(systemEnvironment{transportClient}, rings, model.NewIncarnation())
+	client := NewClientWithEnvironment(systemEnvironment{transportClient}, rings, model.NewIncarnation())
+	rings.Subscribe(client.retirements.Observe)
+	return client
 }
 
 // NewClientWithEnvironment returns a client whose record IDs have incarnation, which no other client may have.

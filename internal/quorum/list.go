@@ -25,6 +25,8 @@ type Listing struct {
 	PublishedThrough int64
 	// Marks says how fresh the manifest must be.
 	Marks catalog.Marks
+	// Requirement, unless it is nil, may replace Marks for the time range of the request. A request with a cursor gets none.
+	Requirement *catalog.Requirement
 	// Cursor is nil unless the request had one.
 	Cursor Cursor
 }
@@ -149,6 +151,9 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		if err := listing.addPartition(&readSet[index], responses[index]); err != nil {
 			return Listing{}, err
 		}
+	}
+	if cursor == nil {
+		listing.Requirement = c.getRequirement(&listing, tenant, timeRange.Min, responses)
 	}
 	return listing, nil
 }

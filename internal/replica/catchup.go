@@ -58,6 +58,7 @@ func (r *Replica) becomeReady() {
 	r.isReady, r.isSummaryDue, r.isStateDirty = true, true, true
 	r.state.CaughtUpEpoch = r.config.Disk.Epoch
 	r.readyTime = r.environment.Now()
+	r.releases.initial.include(r.state.Watermark.getMaxBound(), r.allocateReleaseMark())
 	for _, p := range r.peers {
 		p.target = nil
 	}

@@ -177,6 +177,7 @@ func (r *Replica) addNotice(notice *Notice, now time.Time) {
 
 // dropPublished drops the records and notices that the saved state marks as published.
 func (r *Replica) dropPublished() {
+	r.recordReleases()
 	r.dropRecords(r.savedState.selectPublished(r.recordIDs.Union(r.damagedIDs)))
 	published := r.savedState.selectPublished(r.noticeIDs)
 	if len(published) == 0 {

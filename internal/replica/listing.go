@@ -27,6 +27,8 @@ type Listing struct {
 	// PublishMark increases whenever entries leave this replica for a manifest, and with each restart. A manifest
 	// that was read after a reader saw this mark holds all those entries (T3).
 	PublishMark uint64
+	// Requirement may replace PublishMark for a reader that has the listings of two replicas.
+	Requirement *ManifestRequirement `cbor:",omitempty"`
 }
 
 // List returns the records and level-0 sections of tenant that overlap timeRange.
@@ -39,7 +41,7 @@ func (r *Replica) List(tenant string, timeRange model.TimeRange) Listing {
 func (r *Replica) PrepareListing(tenant string, timeRange model.TimeRange) func() Listing {
 	listing := Listing{
 		Vote: r.GetVote(), Writer: r.config.Writer, Covered: r.coveredIDs, PublishedThrough: r.state.Watermark.getBound(tenant),
-		PublishMark: r.config.Generation<<32 | uint64(r.publishCount),
+		PublishMark: r.config.Generation<<32 | uint64(r.publishCount), Requirement: r.releases.getRequirement(tenant, timeRange.Min),
 	}
 	records, notices := r.tenantRecords[tenant], slices.Clone(r.notices)
 	return func() Listing { return completeListing(listing, records, notices, tenant, timeRange) }
@@ -52,13 +54,20 @@ func completeListing(listing Listing, records []*Record, notices []storedNotice,
 		}
 	}
 	for _, notice := range notices {
-		sections := notice.Object.Sections
-		index, isFound := slices.BinarySearchFunc(sections, tenant, func(section model.Section, tenant string) int {
-			return strings.Compare(section.Tenant, tenant)
-		})
-		if isFound && sections[index].TimeRange.Overlaps(timeRange) {
-			listing.Objects = append(listing.Objects, ListedObject{notice.Object.ID, sections[index]})
+		if section := notice.findSection(tenant); section != nil && section.TimeRange.Overlaps(timeRange) {
+			listing.Objects = append(listing.Objects, ListedObject{notice.Object.ID, *section})
 		}
 	}
 	return listing
+}
+
+// findSection returns the section of tenant, or nil.
+func (n *Notice) findSection(tenant string) *model.Section {
+	index, isFound := slices.BinarySearchFunc(n.Object.Sections, tenant, func(section model.Section, tenant string) int {
+		return strings.Compare(section.Tenant, tenant)
+	})
+	if !isFound {
+		return nil
+	}
+	return &n.Object.Sections[index]
 }

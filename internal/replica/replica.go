@@ -71,6 +71,7 @@ type Replica struct {
 	storingRecordCount int
 	// publishCount increases whenever data may have moved from this replica to a manifest.
 	publishCount uint32
+	releases     releaseLog
 	// position is the position of the node's WAL at the last Tick.
 	position uint64
 	// fence is the least placement that takes writes. It is math.MaxUint64 once the replica is retired.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"ringlog/internal/model"
@@ -16,6 +17,10 @@ type Watermark struct {
 }
 
 func (w Watermark) getBound(tenant string) int64 { return max(w.Base, w.Tenants[tenant]) }
+
+func (w Watermark) getMaxBound() int64 {
+	return slices.Max(slices.AppendSeq([]int64{w.Base}, maps.Values(w.Tenants)))
+}
 
 // SplitAt returns one bound for all tenants, and the later bounds of those that have published timestamps after now.
 func (w Watermark) SplitAt(now time.Time) (base int64, futureBounds map[string]int64) {

@@ -28,10 +28,15 @@ type client struct {
 func (w *world) newClient(index int) *client {
 	c := &client{ringFollower: ringFollower{process: &process{host: firstClientHost + index}, world: w, stored: w.readRing()}}
 	c.quorum = quorum.NewClientWithEnvironment(quorumEnvironment{w}, c, w.drawIncarnation())
-	c.snapshots = snapshot.NewReader(snapshot.Config{
-		Catalog: w.newCatalog(w.getTime), Logger: discardingLogger, CountReplan: func() { w.countEvent("a query replans") },
-	})
+	c.snapshots = c.newSnapshotReader(w.getTime)
 	return c
+}
+
+func (c *client) newSnapshotReader(now func() time.Time) *snapshot.Reader {
+	w := c.world
+	return snapshot.NewReader(snapshot.Config{
+		Catalog: w.newCatalog(now, c.getRecentPeers()), Logger: discardingLogger, CountReplan: func() { w.countEvent("a query replans") },
+	})
 }
 
 // writeEntry makes one attempt to store e in p, under the client's ring.

@@ -32,6 +32,7 @@ const (
 	controlMessage
 	replyMessage
 	storageMessage
+	receiptMessage
 )
 
 // dropped is the extra delay of a message that never arrives.

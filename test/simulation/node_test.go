@@ -46,6 +46,8 @@ type node struct {
 	storage       *compactor.Compactor
 	server        quorum.Server
 	replicas      []*nodeReplica
+	// manifestCopies holds the Data of each catalog.Copy, by key.
+	manifestCopies map[string][]byte
 }
 
 // startNode starts a process with the ID of d, in the order of a real node: disk owner, registration, disk, ring.
@@ -54,7 +56,7 @@ func (w *world) startNode(d *deployment, host int, mounted *disk) {
 		w.countEvent("a start refuses another node's disk")
 		return
 	}
-	n := &node{ringFollower: ringFollower{process: &process{host: host}, world: w}, deployment: d, disk: mounted}
+	n := &node{ringFollower: ringFollower{process: &process{host: host}, world: w}, deployment: d, disk: mounted, manifestCopies: map[string][]byte{}}
 	n.member = ring.Node{ID: d.id, Zone: d.zone, RPCAddress: strconv.Itoa(host), Roles: ring.AllRoles, Versions: d.release}
 	n.start = ring.Start{
 		Node: n.member, Token: fmt.Sprint(w.random.Uint64()), CheckHolder: n.waitForHolderExit, Disk: mounted.getLowerBounds(),
@@ -141,7 +143,7 @@ func (n *node) runServices() {
 	w := n.world
 	n.clock = n.newClock()
 	n.voteOnTime()
-	n.catalog = w.newCatalog(n.clock.Now)
+	n.catalog = w.newCatalog(n.clock.Now, n.getRecentPeers())
 	n.storage = n.newStorage()
 	n.server = quorum.Server{
 		NodeID: n.member.ID, Rings: n, FindReplica: n.findReplica, CheckRecord: n.storage.CheckRecord,

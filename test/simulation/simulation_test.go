@@ -90,6 +90,7 @@ func runConfiguredSeed(seed uint64, configure func(*world), workloads ...func(*f
 	w.settings = w.drawSettings()
 	if !slices.Contains(regressionSeeds, seed) {
 		w.policy.OfferAge = time.Duration(seed%3) * 500 * time.Millisecond
+		w.hasReceipts = true
 	}
 	configure(w)
 	w.startCluster(3 + w.random.IntN(4))
@@ -168,6 +169,8 @@ func (f *faultInjector) startWorkload(clients []*client) {
 		c, timeRange := drawElement(f.random, clients...), model.AllTime
 		if f.drawChance(0.5) {
 			timeRange.Min = f.getTime().Add(-f.drawDuration(0, 10*time.Second)).UnixNano()
+		} else if f.hasReceipts && f.drawChance(0.5) {
+			timeRange.Min = f.getTime().Add(-f.drawDuration(0, faultPeriod)).UnixNano()
 		}
 		f.startTask(c.process, func() { _ = c.runQuery(drawElement(f.random, tenants...), timeRange) })
 	})

@@ -33,14 +33,14 @@ func (w *world) sleepInEnvironment(_ context.Context, duration time.Duration) er
 }
 
 // newCatalog returns the catalog of one process.
-func (w *world) newCatalog(now func() time.Time) *catalog.Catalog {
+func (w *world) newCatalog(now func() time.Time, peers catalog.Peers) *catalog.Catalog {
 	return catalog.New(catalog.Config{
 		Bucket: w.bucket, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
 		Environment: &catalog.Environment{
 			Incarnation: w.drawIncarnation(), Random: w.random.Uint64, Now: now, Sleep: w.sleepInEnvironment,
 			Runner: parallel.Runner{IsSequential: true},
 		},
-		ShareRead: w.newReadSharer(),
+		ShareRead: w.newReadSharer(), Peers: peers,
 		RaiseMark: func(ctx context.Context) error {
 			_, err := ring.AdvanceVersion(ctx, w.bucket, ring.Stored{})
 			return err

@@ -47,6 +47,8 @@ type settings struct {
 	irregularTimestampRate, unhealthyRate                     float64
 	// largeRecordRate is the probability that a record counts as that of a large tenant.
 	largeRecordRate float64
+	// hasReceipts gives each catalog its Peers. Without it, all queries take the path of those that are not recent.
+	hasReceipts bool
 }
 
 // world is one simulated cluster.
@@ -96,7 +98,7 @@ func newWorld(seed uint64) *world {
 	w.objectStore = w.newObjectStore()
 	w.bucket.Now = func() time.Time { return w.getWallTime(bucketHost) }
 	w.bucket.SetHook(w.runBucketOperation)
-	w.checkerCatalog = w.newCatalog(w.getTime)
+	w.checkerCatalog = w.newCatalog(w.getTime, nil)
 	return w
 }
 

@@ -25,8 +25,10 @@ const (
 	maxConcurrentLedgerReads = 32
 )
 
-// Catalog reads manifests and ledgers. *catalog.Catalog and *catalog.Store implement it.
+// Catalog reads manifests and ledgers. *catalog.Catalog implements it.
 type Catalog interface {
+	IsRecent(timestamp int64) bool
+	GetRecentManifest(ctx context.Context, tenant string, requirement catalog.Requirement, fallbackMarks catalog.Marks) (*catalog.Manifest, error)
 	GetManifest(ctx context.Context, tenant string, marks catalog.Marks) (*catalog.Manifest, error)
 	Invalidate(tenant string)
 	ReadLedger(ctx context.Context, partition model.PartitionID) (model.IDSet, error)
@@ -56,6 +58,8 @@ type Request struct {
 	Resolve catalog.RollupResolver
 	// Budget may be nil. It disregards Limit.
 	Budget *ObjectBudget
+	// hasMissedObject is set once an object of a manifest was missing. A copy of that manifest may list it too.
+	hasMissedObject bool
 }
 
 // Reader takes the snapshots of one node's queries. It is safe for concurrent use.
@@ -131,8 +135,12 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	}
 	var manifest *catalog.Manifest
 	if len(marks) > 0 || request.TimeRange.Min <= listing.PublishedThrough {
+		requirement := listing.Requirement
+		if len(marks) > 0 || request.hasMissedObject || !r.config.Catalog.IsRecent(request.TimeRange.Min) {
+			requirement = nil
+		}
 		maps.Copy(marks, listing.Marks)
-		if manifest, err = r.addTenantObjects(ctx, request, sources, marks); err != nil {
+		if manifest, err = r.addTenantObjects(ctx, request, sources, marks, requirement); err != nil {
 			return nil, err
 		}
 		sources.Records = slices.DeleteFunc(sources.Records, func(record *quorum.ListedRecord) bool {
@@ -149,11 +157,17 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	return sources, nil
 }
 
-// addTenantObjects adds to sources, which has no sections, the objects of a manifest that is fresh enough for marks. It returns that manifest.
-func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources *Snapshot, marks catalog.Marks) (*catalog.Manifest, error) {
+// addTenantObjects adds to sources, which has no sections, the objects of a manifest that is fresh enough for marks, or that
+// satisfies requirement unless that is nil. It returns that manifest.
+func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources *Snapshot, marks catalog.Marks, requirement *catalog.Requirement,
+) (manifest *catalog.Manifest, err error) {
 	const maxAttempts = 3
 	for attempt := 1; ; attempt++ {
-		manifest, err := r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
+		if requirement != nil && attempt == 1 {
+			manifest, err = r.config.Catalog.GetRecentManifest(ctx, request.Tenant, *requirement, marks)
+		} else {
+			manifest, err = r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
+		}
 		if err == nil && request.Budget != nil {
 			var count int64
 			if count, err = request.countObjects(ctx, manifest); err == nil && count > request.Budget.UnaccountedCount {

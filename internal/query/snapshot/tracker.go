@@ -101,6 +101,7 @@ func (t *Tracker) HandleFailure(ctx context.Context, used *Snapshot, cause error
 		}
 	} else if stale.ObjectKey != "" {
 		config.Catalog.Invalidate(t.request.Tenant)
+		t.request.hasMissedObject = true
 	}
 	next, err := t.reader.takeSnapshot(ctx, t.request)
 	if err != nil {

@@ -76,7 +76,7 @@ type Config struct {
 	// RoundPartBytes and PackedTenantBytes, if not 0, replace those of merge.Budget.
 	RoundPartBytes, PackedTenantBytes int64
 	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a part of a
-	// round, or a level-0 object of large tenants. It must not retain data.
+	// round, or a level-0 object. It must not retain data.
 	CacheObject func(key string, data []byte)
 	// ReadCached is as in merge.Config.
 	ReadCached func(read block.Read) bool

@@ -39,7 +39,7 @@ type Config struct {
 	Scheduler *sched.Scheduler
 	Logger    *slog.Logger
 	Metrics   merge.StageMetrics
-	// CacheObject is called with each uploaded object of large tenants. It must not retain data.
+	// CacheObject is called with each uploaded object of large tenants or with recent entries. It must not retain data.
 	CacheObject func(key string, data []byte)
 	// QuarantineCounter counts the records that were uploaded without being decoded.
 	QuarantineCounter prometheus.Counter
@@ -107,7 +107,7 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	if err := f.uploadObject(ctx, partition, id, tenants, data); err != nil {
 		return model.Level0Object{}, err
 	}
-	if id.IsLargeTenantObject() {
+	if id.IsLargeTenantObject() || f.config.Store.HasRecentSection(sections) {
 		f.config.CacheObject(key, data)
 	}
 	var entryCount int64

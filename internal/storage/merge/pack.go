@@ -45,7 +45,10 @@ func (m *Merger) UploadPack(ctx context.Context, key string, sizeHint int64, vis
 	if err != nil {
 		return nil, err
 	}
-	return sections, m.store.Bucket().Put(ctx, key, data)
+	if err = m.store.Bucket().Put(ctx, key, data); err == nil && m.store.HasRecentSection(sections) {
+		m.config.CacheObject(key, data)
+	}
+	return sections, err
 }
 
 func (m *Merger) appendSection(ctx context.Context, writer *block.ObjectWriter, inputs []Input) error {

@@ -54,6 +54,7 @@ func (p *Publisher) Pack(ctx context.Context, request replica.PackRequest) ([]mo
 	if err != nil || len(published) > 0 {
 		return nil, errors.Join(cmp.Or(err, errPublishedDuringPacking), p.discardPacks(ctx, packs))
 	}
+	p.store.AnnouncePacks(ctx, objects, packs)
 	return packs, nil
 }
 

@@ -1,0 +1,93 @@
+package recent
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/peer"
+	"ringlog/internal/query/diskcache"
+	"ringlog/internal/transport"
+)
+
+const (
+	// copyCount is the number of a tenant's workers that keep copies of its manifest.
+	copyCount = 2
+	// A read of a copy is hedged after readHedgeDelay, and left to the bucket after readTimeout.
+	readHedgeDelay = 50 * time.Millisecond
+	readTimeout    = 2 * time.Second
+)
+
+func (s *Service) listCopyHolders(tenant string) (holders []model.Peer) {
+	if current := s.config.Rings.Current(); current != nil {
+		for _, node := range current.GetWorkers(tenant, copyCount) {
+			holders = append(holders, node.GetPeer())
+		}
+	}
+	return holders
+}
+
+// StoreCopy implements catalog.Peers.
+func (s *Service) StoreCopy(ctx context.Context, stored catalog.Copy) (hasConflict bool) {
+	requests := map[model.Peer]catalog.Copy{}
+	for _, holder := range s.listCopyHolders(stored.Tenant) {
+		requests[holder] = stored
+	}
+	return slices.Contains(callNodes[bool](ctx, s, transport.MethodStoreCopy, requests, replyTimeout), true)
+}
+
+// ReadCopy implements catalog.Peers.
+func (s *Service) ReadCopy(ctx context.Context, tenant, key string, accept func(data []byte) error) error {
+	holders := s.listCopyHolders(tenant)
+	if len(holders) == 0 {
+		return peer.ErrUnreachable
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	isAccepted := false
+	_, err := peer.Call(ctx, s.holders, peer.Request[model.Peer]{
+		Targets: holders, Acceptable: peer.Slow, SkipsUnreachable: true, IsRetryable: func(error) bool { return true },
+		IsLate: func(elapsed time.Duration) bool { return elapsed >= readHedgeDelay },
+	}, func(ctx context.Context, index int) (struct{}, error) {
+		data, err := transport.CallTyped[string, []byte](ctx, s.config.Client, holders[index], transport.MethodReadCopy, key)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil && !isAccepted {
+			err = accept(data)
+			isAccepted = err == nil
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+func (s *Service) getKeyLock(key string) *sync.RWMutex {
+	return &s.keyLocks[xxh3.HashString(key)%uint64(len(s.keyLocks))]
+}
+
+func (s *Service) handleStoreCopy(_ context.Context, stored catalog.Copy) (hasConflict bool, _ error) {
+	cache, lock := s.config.DiskCache, s.getKeyLock(stored.Key)
+	lock.Lock()
+	defer lock.Unlock()
+	isNewer, hasConflict := stored.CompareRoots(cache.ReadAll(stored.Key))
+	if isNewer || hasConflict {
+		cache.Remove(stored.Key)
+	}
+	if isNewer {
+		cache.Write(stored.Key, []diskcache.Range{{Data: stored.Data}}, model.RecentWindow)
+	}
+	return hasConflict, nil
+}
+
+func (s *Service) handleReadCopy(_ context.Context, key string) ([]byte, error) {
+	lock := s.getKeyLock(key)
+	lock.RLock()
+	defer lock.RUnlock()
+	return s.config.DiskCache.ReadAll(key), nil
+}
