@@ -105,7 +105,7 @@ func (s *services) FindCandidates(ctx context.Context, node model.NodeID, reques
 }
 
 func (s *services) readCached(read block.Read) bool {
-	return len(s.diskCache.Read(read.Object, []diskcache.Range{{Offset: read.Offset, Data: read.Data}})) == 0
+	return len(s.diskCache.Peek(read.Object, []diskcache.Range{{Offset: read.Offset, Data: read.Data}})) == 0
 }
 
 func (s *services) RunTask(ctx context.Context, node model.NodeID, task compactor.Task) error {

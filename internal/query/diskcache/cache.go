@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// The capacity is the space that is free or the cache's own, less reservedBytes, divided by spaceDivisor.
+	// The capacity is spacePercent of the space that is free or the cache's own, less reservedBytes.
 	reservedBytes = 1 << 30
-	spaceDivisor  = 4
+	spacePercent  = 75
 	// maxFileCount bounds the inodes and the memory.
 	maxFileCount = 1 << 15
 	// maxRangeCount bounds the memory of the range lists of all files.
@@ -69,7 +69,7 @@ type Cache struct {
 
 // cachedFile describes one object's file. Cache.mutex guards the fields after path.
 type cachedFile struct {
-	key string
+	key, owner string
 	// path is never used again, so a reader that races with an eviction cannot read another object's bytes.
 	path        string
 	element     *list.Element
@@ -78,6 +78,7 @@ type cachedFile struct {
 	usedBytes   int64
 	usedAt      time.Time
 	idleTimeout time.Duration
+	searchedAt  time.Time
 }
 
 // Open returns an empty cache. The caller must call Run.
@@ -89,11 +90,7 @@ func Open(config Config) (*Cache, error) {
 	c.trim()
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ringlog_querier_disk_cache_bytes", Help: "Size of the object ranges that are cached on the disk.",
-	}, func() float64 {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		return float64(c.usedBytes)
-	})
+	}, func() float64 { return float64(c.GetUsedBytes()) })
 	return c, nil
 }
 
@@ -109,8 +106,27 @@ func (c *Cache) Run(ctx context.Context) error {
 	return nil
 }
 
-// Read fills those of ranges that the cache has, and returns the others.
+// Read fills those of ranges that the cache has, and returns the others. It is for searches, whose tenants the cache then prefers.
 func (c *Cache) Read(key string, ranges []Range) (missing []Range) {
+	return c.readRanges(key, ranges, true)
+}
+
+// Peek is Read for background work.
+func (c *Cache) Peek(key string, ranges []Range) (missing []Range) {
+	return c.readRanges(key, ranges, false)
+}
+
+// GetUsedBytes returns the disk space of the cached ranges, which the cache gives up as other files grow.
+func (c *Cache) GetUsedBytes() int64 {
+	if c == nil {
+		return 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.usedBytes
+}
+
+func (c *Cache) readRanges(key string, ranges []Range, isSearch bool) (missing []Range) {
 	if c == nil {
 		return ranges
 	}
@@ -128,6 +144,9 @@ func (c *Cache) Read(key string, ranges []Range) (missing []Range) {
 	if len(present) > 0 {
 		c.markUsed(cached)
 		reader = cached.reader
+		if isSearch {
+			cached.searchedAt = cached.usedAt
+		}
 	}
 	c.mutex.Unlock()
 	if len(present) == 0 || reader != nil && readFromPageCache(reader, present) {
@@ -162,7 +181,7 @@ func (c *Cache) Write(key string, ranges []Range, idleTimeout time.Duration) {
 	// A listed file that another program has deleted must not be created again, with zeros in its earlier ranges.
 	flags := os.O_WRONLY
 	if !isListed {
-		cached = &cachedFile{key: key, path: filepath.Join(c.config.Directory, rand.Text()), idleTimeout: idleTimeout}
+		cached = &cachedFile{key: key, owner: getOwner(key), path: filepath.Join(c.config.Directory, rand.Text()), idleTimeout: idleTimeout}
 		flags |= os.O_CREATE
 	}
 	if err := c.disk.transferRanges(cached.path, flags, ranges, (*os.File).Close); err == nil {
@@ -230,7 +249,7 @@ func (c *Cache) trim() {
 			evicted = append(evicted, cached)
 		}
 	}
-	c.capacityBytes = max(freeBytes+c.usedBytes-reservedBytes, 0) / spaceDivisor
+	c.capacityBytes = max(freeBytes+c.usedBytes-reservedBytes, 0) * spacePercent / 100
 	if c.config.MaxBytes > 0 {
 		c.capacityBytes = min(c.capacityBytes, c.config.MaxBytes)
 	}
@@ -272,13 +291,4 @@ func (c *Cache) unlistFile(cached *cachedFile) {
 	c.closeReader(cached)
 	c.recency.Remove(cached.element)
 	c.addUsage(cached, -1)
-}
-
-func (c *Cache) evictExcess() (evicted []*cachedFile) {
-	for c.usedBytes > c.capacityBytes || len(c.files) > maxFileCount || c.rangeCount > maxRangeCount {
-		oldest := c.recency.Back().Value.(*cachedFile)
-		c.unlistFile(oldest)
-		evicted = append(evicted, oldest)
-	}
-	return evicted
 }

@@ -55,7 +55,7 @@ func TestReadReturnsExactlyTheWrittenBytes(t *testing.T) {
 
 func TestCacheYieldsItsSpace(t *testing.T) {
 	const objectBytes = 100 << 10
-	spaceBytes := int64(spaceDivisor * objectBytes * 7 / 2)
+	spaceBytes := int64(objectBytes * 350 / spacePercent)
 	c := openCache(t, t.TempDir(), &spaceBytes)
 	for index := range 5 {
 		c.Write(fmt.Sprint(index), []Range{{0, make([]byte, objectBytes)}}, time.Hour)
@@ -68,6 +68,28 @@ func TestCacheYieldsItsSpace(t *testing.T) {
 	c.trim()
 	c.Write("late", []Range{{0, []byte("x")}}, time.Hour)
 	checkFileCount(t, c, 0)
+}
+
+func TestUnsearchedTenantDisplacesNeitherSearchedNorSmallOnes(t *testing.T) {
+	c := openCache(t, t.TempDir(), new(int64(100*diskBlockBytes*100/spacePercent)))
+	writeObjects := func(tenant string, count, blockCount int) {
+		for index := range count {
+			c.Write(fmt.Sprint("tenants/", tenant, "/", index), []Range{{0, make([]byte, blockCount*diskBlockBytes)}}, time.Hour)
+		}
+	}
+	writeObjects("small", 1, 1)
+	writeObjects("searched", 7, 10)
+	hasObject(c, "tenants/searched/6")
+	writeObjects("unsearched", 20, 10)
+	for key, expected := range map[string]bool{"small/0": true, "searched/0": true, "unsearched/17": false, "unsearched/19": true} {
+		if actual := c.files["tenants/"+key] != nil; actual != expected {
+			t.Errorf("the presence of %s is %t, expected %t", key, actual, expected)
+		}
+	}
+	writeObjects("searched", 20, 10)
+	if !hasObject(c, "tenants/small/0") || hasObject(c, "tenants/searched/0") || hasObject(c, "tenants/unsearched/19") {
+		t.Errorf("expected only the small tenant and the newest searched objects, actual %v", c.files)
+	}
 }
 
 func TestIdleDeletedAndOldFilesAreMisses(t *testing.T) {
@@ -85,7 +107,7 @@ func TestIdleDeletedAndOldFilesAreMisses(t *testing.T) {
 }
 
 func TestConcurrentEvictionsReturnNoOtherObject(t *testing.T) {
-	c := openCache(t, t.TempDir(), new(int64(spaceDivisor*4*diskBlockBytes)))
+	c := openCache(t, t.TempDir(), new(int64(450*diskBlockBytes/spacePercent)))
 	var group sync.WaitGroup
 	for seed := range uint64(4) {
 		group.Go(func() {

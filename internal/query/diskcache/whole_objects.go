@@ -14,7 +14,7 @@ func (c *Cache) ReadAll(key string) []byte {
 	}
 	c.mutex.Unlock()
 	data := make([]byte, size)
-	if len(c.Read(key, []Range{{Data: data}})) > 0 {
+	if len(c.Peek(key, []Range{{Data: data}})) > 0 {
 		return nil
 	}
 	return data
