@@ -134,7 +134,7 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 			return s.callNode(ctx, planned)
 		}
 		s.query.coordinator.redundantAttempts.Inc()
-		s.router.addPenalty(planned.node)
+		s.router.addPenalty(planned.node, attemptCount == maxAttempts)
 		remainingCount := attemptCount
 		if !isNewlyUnreachable() {
 			remainingCount--

@@ -82,8 +82,13 @@ type router struct {
 	mutex sync.Mutex
 	// penalties counts the late and failed tasks of each node that was considered.
 	penalties map[model.NodeID]int
+	// hasRepeatedTask is set once a task was late or has failed.
+	hasRepeatedTask bool
+	// substitutes holds the nodes that got sections of an avoided one.
+	substitutes []model.NodeID
 	// loads holds the level of each node that was considered, as of that moment.
-	loads map[model.NodeID]loadLevel
+	loads          map[model.NodeID]loadLevel
+	hasAvoidedNode bool
 }
 
 // loadLevel orders the holders of a record. An object leaves its cache only for a node with levelAvoided.
@@ -117,10 +122,15 @@ func (r *router) getPeer(id model.NodeID) (_ model.Peer, isListed bool) {
 	return node.GetPeer(), isListed
 }
 
-func (r *router) addPenalty(id model.NodeID) {
+// addPenalty records a late or failed task. It spares the first attempt of a substitute, which may only have waited for the bucket.
+// The next one divides that task among the nodes that have the bytes, even if they are avoided.
+func (r *router) addPenalty(id model.NodeID, isFirstAttempt bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.penalties[id] = max(min(r.penalties[id]+1, maxAttempts), r.penalties[id])
+	r.hasRepeatedTask = true
+	if !isFirstAttempt || !slices.Contains(r.substitutes, id) {
+		r.penalties[id] = max(min(r.penalties[id]+1, maxAttempts), r.penalties[id])
+	}
 }
 
 func (r *router) isExcluded(id model.NodeID) bool {
@@ -206,6 +216,21 @@ func (r *router) getReplicas(id model.PartitionID) []model.NodeID {
 
 // chooseNode chooses among replicas and, unless key is nil, the workers for key and this node. It requires r.mutex.
 func (r *router) chooseNode(replicas []model.NodeID, key *uint64) model.NodeID {
+	chosen := r.findEligibleNode(replicas, key)
+	if key == nil || !r.hasAvoidedNode {
+		return chosen
+	}
+	switch first := r.getFirstCandidate(replicas, *key); {
+	case first == chosen || r.getPenalty(first) > 0:
+	case r.hasRepeatedTask:
+		return first
+	case !slices.Contains(r.substitutes, chosen):
+		r.substitutes = append(r.substitutes, chosen)
+	}
+	return chosen
+}
+
+func (r *router) findEligibleNode(replicas []model.NodeID, key *uint64) model.NodeID {
 	for maxPenalty := 0; ; maxPenalty++ {
 		isEligible := func(id model.NodeID) bool {
 			return r.getPenalty(id) <= maxPenalty && (key == nil || maxPenalty > 0 || r.getLoadLevel(id) < levelAvoided)
@@ -226,12 +251,22 @@ func (r *router) chooseNode(replicas []model.NodeID, key *uint64) model.NodeID {
 	}
 }
 
+func (r *router) getFirstCandidate(replicas []model.NodeID, key uint64) model.NodeID {
+	if len(replicas) > 0 {
+		return replicas[0]
+	}
+	if index := r.workers().FindFirst(key, func(int) bool { return true }); index >= 0 {
+		return r.workers().Nodes[index].ID
+	}
+	return r.config.Self.ID
+}
+
 // getLoadLevel requires r.mutex.
 func (r *router) getLoadLevel(id model.NodeID) loadLevel {
 	level, isKnown := r.loads[id]
 	if !isKnown {
 		if target, _ := r.getPeer(id); r.config.Peers.GetCondition(target) >= peer.Avoided {
-			level = levelAvoided
+			level, r.hasAvoidedNode = levelAvoided, true
 		} else if r.config.Peers.GetLoad(target).IsBusy {
 			level = levelBusy
 		}

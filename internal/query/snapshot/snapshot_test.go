@@ -19,7 +19,7 @@ func TestOnlyReplansWithoutAMovedSourceAreLimited(t *testing.T) {
 	environment := catalog.NewSystemEnvironment()
 	environment.Sleep = func(context.Context, time.Duration) error { return nil }
 	reader := NewReader(Config{
-		Catalog: catalog.NewStore(catalog.Config{Bucket: buckettest.NewMemory(), Environment: &environment}),
+		Catalog: catalog.New(catalog.Config{Bucket: buckettest.NewMemory(), Environment: &environment}),
 		Logger:  slog.New(slog.DiscardHandler), CountReplan: func() {},
 	})
 	for movesSources, expectedAttempts := range map[bool]int{true: failureCount + 1, false: failureCount} {

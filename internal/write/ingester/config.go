@@ -54,7 +54,9 @@ type Config struct {
 	IndexBytes int64
 	// DiskBytes bounds the unflushed records. The default is the free space of the disk.
 	DiskBytes int64
-	Policy    replica.Policy
+	// GetCacheBytes, if not nil, returns the disk space that a cache gives up as the WAL grows.
+	GetCacheBytes func() int64
+	Policy        replica.Policy
 	// CommitInterval is wal.Config.CommitInterval.
 	CommitInterval time.Duration
 

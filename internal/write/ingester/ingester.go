@@ -113,6 +113,9 @@ func (i *Ingester) checkDiskSpace() {
 	if err == nil {
 		// Without the reusable space, an empty WAL could keep its own disk full forever.
 		stats := i.log.GetStats()
+		if i.config.GetCacheBytes != nil {
+			stats.ReusableBytes += i.config.GetCacheBytes()
+		}
 		i.capacity.setDiskUsage(stats.Bytes, freeBytes+stats.ReusableBytes, i.config.DiskBytes)
 		err = i.config.Disk.createReserves(freeBytes)
 	}
