@@ -14,7 +14,7 @@ import (
 // The golden file is the preface of each class, followed by one frame of each kind.
 func TestVersion5Frames(t *testing.T) {
 	var stream []byte
-	for class := range classCount {
+	for class := range ClassBulk + 1 {
 		stream = append(stream, preface{class, "cluster", "node", version.Range{Min: 1, Max: 3}, 2}.encode()...)
 	}
 	appendFrame := func(header frameHeader, payload []byte) {

@@ -81,7 +81,7 @@ func (l *link) performHandshake(c *clientConnection, socket net.Conn) (*stream, 
 }
 
 func (l *link) exchangePrefaces(c *clientConnection, stream net.Conn) error {
-	expected := newPreface(l.key.class, l.client.config.ClusterID, l.key.peer.ID, l.client.config.Versions)
+	expected := newPreface(l.key.class.getWireClass(), l.client.config.ClusterID, l.key.peer.ID, l.client.config.Versions)
 	var actual preface
 	_, err := stream.Write(expected.encode())
 	if err == nil {

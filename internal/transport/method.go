@@ -18,8 +18,14 @@ const (
 	ClassWrite
 	// ClassBulk is for large requests or responses.
 	ClassBulk
+	// ClassQuery is for the listings and tasks of queries. It is a second connection of ClassBulk, on which they do not wait
+	// behind records and objects.
+	ClassQuery
 	classCount
 )
+
+// getWireClass returns the class in the preface of a connection of c.
+func (c Class) getWireClass() Class { return min(c, ClassBulk) }
 
 // Method identifies a remote procedure. methods.go lists all of them.
 type Method struct {

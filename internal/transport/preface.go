@@ -57,7 +57,7 @@ func readPreface(source io.Reader) (preface, error) {
 	case protocol != protocolVersion:
 		return preface{}, fmt.Errorf("%w: the peer has RPC protocol version %d, and this node has %d; all nodes must run the same release",
 			envelope.ErrUnsupportedVersion, protocol, protocolVersion)
-	case class >= classCount:
+	case class != class.getWireClass():
 		return preface{}, fmt.Errorf("connection class %d is unknown", class)
 	}
 	idsSize := clusterIDSize + serverIDSize

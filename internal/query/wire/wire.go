@@ -20,7 +20,7 @@ type Procedure[Parameters, Result any] uint16
 
 // GetMethod returns the method that carries the procedure.
 func (p Procedure[Parameters, Result]) GetMethod() transport.Method {
-	return transport.Method{ID: uint16(p), Class: transport.ClassBulk}
+	return transport.Method{ID: uint16(p), Class: transport.ClassQuery}
 }
 
 // Header says to whom a task's resources are charged.
