@@ -139,11 +139,15 @@ func (s *search) selectPhase(pending []*sourceProgress) []*sourceProgress {
 	}
 	isProbablyNeeded := s.predictExtent(pending[0].start)
 	for index, source := range pending {
-		if s.sentWeight >= maxWeight || s.sentWeight >= minWeight && !isProbablyNeeded(source.start.Timestamp) {
+		// No cutoff can exclude a source that spans the first timestamp. With late entries, minutes of sources do.
+		timeRange, first, weight := source.GetTimeRange(), pending[0].start.Timestamp, float64(source.GetWeight())
+		if source.quota == 0 && timeRange.Min < first && first < timeRange.Max {
+			minWeight, maxWeight = minWeight+weight, maxWeight+weight
+		} else if s.sentWeight >= maxWeight || s.sentWeight >= minWeight && !isProbablyNeeded(source.start.Timestamp) {
 			return pending[:index]
 		}
 		if source.quota == 0 {
-			s.sentWeight += float64(source.GetWeight())
+			s.sentWeight += weight
 		}
 	}
 	return pending
