@@ -250,14 +250,36 @@ func decodeCodes(codes []uint32, stored []int64, first, end uint32) bool {
 	return largest+1 == end
 }
 
-func (t *keyTable) read(decoder *frame.Decoder) {
+// readDimensions sets t.streamCount and t.columnOffsets, and reports whether decoder has no error.
+func (t *keyTable) readDimensions(decoder *frame.Decoder) bool {
 	t.streamCount = decoder.ReadCount(maxBlockEntries)
 	if t.streamCount == 0 {
 		decoder.Failf("block has no stream")
-		return
+		return false
 	}
 	columnCount := decoder.ReadCount(maxKeyCodes / t.streamCount)
 	t.columnOffsets = decoder.ReadOffsets(t.columnOffsets, columnCount, columnCount*t.streamCount)
+	return decoder.Err() == nil
+}
+
+// skip passes over a table. It leaves only t.streamCount valid.
+func (t *keyTable) skip(decoder *frame.Decoder) {
+	if !t.readDimensions(decoder) {
+		return
+	}
+	decoder.SkipStrings(int(t.columnOffsets[t.countColumns()]))
+	for column := range t.countColumns() {
+		if t.hasStoredCodes(column) {
+			decoder.SkipColumn(t.streamCount - 1)
+		}
+	}
+}
+
+func (t *keyTable) read(decoder *frame.Decoder) {
+	if !t.readDimensions(decoder) {
+		return
+	}
+	columnCount := t.countColumns()
 	decoder.ReadStrings(&t.cells, int(t.columnOffsets[columnCount]))
 	t.codes = frame.Resize(t.codes, columnCount*t.streamCount)
 	for column := 0; column < columnCount && decoder.Err() == nil; column++ {

@@ -37,6 +37,8 @@ type ScanOptions struct {
 	// MetadataEquals lets a Scanner skip entries in which one of these labels is neither a stream label nor metadata.
 	// It only saves work: the caller must drop the entries that lack a label.
 	MetadataEquals []model.Label
+	// Timestamps, if not nil, lets a Scanner skip the blocks that have none of them. It only saves work too.
+	Timestamps *TimestampSet
 	// ParsedLabel, if not nil, lets Scanner.ScanBlocks skip blocks in the same way.
 	ParsedLabel *ParsedLabelTest
 	// NeedsSizes, NeedsFields and MetadataColumns predict that the visitor of a Scanner loads PartSizes, reads fields of

@@ -102,6 +102,9 @@ func (s *Scanner) ScanRecord(record []byte, visit func(*Rows) error) error {
 // visitBlock calls visit if block has a selected row, and releases block.
 func (s *Scanner) visitBlock(block *Rows, prefiltered prefilterResult, visit func(*Rows) error) error {
 	defer block.release()
+	if mayHaveRow, err := s.mayHaveSelectedTimestamp(block); !mayHaveRow {
+		return block.explainError(err)
+	}
 	if err := s.selectRows(block); err != nil || len(block.Spans) == 0 || !block.mayHaveLabels(s.options.MetadataEquals) {
 		return block.explainError(err)
 	}

@@ -11,5 +11,12 @@ func (d *Decoder) SkipColumn(count int) {
 	}
 }
 
+// SkipStrings passes over a list of count strings without decompressing it.
+func (d *Decoder) SkipStrings(count int) {
+	d.SkipColumn(count)
+	d.SkipColumn(count)
+	d.SkipBytes()
+}
+
 // GetUnread returns the unread fields for Resume. They alias the frame.
 func (d *Decoder) GetUnread() []byte { return d.data }

@@ -182,7 +182,11 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	}()
 	var refs []block.Ref
 	var starts []position
-	visit := func(rows *block.Rows) error { return s.visitRows(ctx, rows) }
+	visit := func(rows *block.Rows) error {
+		err := s.visitRows(ctx, rows)
+		scanner.NarrowTimeRange(s.collector.narrow(options.TimeRange))
+		return err
+	}
 	for _, unit := range units {
 		if !s.collector.admits(unit.start) {
 			break
@@ -195,7 +199,7 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 		}
 	}
 	err := scanner.ScanBlocks(refs, s.task.NewFetchFunc(ctx), func(rows *block.Rows) error {
-		if err := s.visitRows(ctx, rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
+		if err := visit(rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
 			return err
 		}
 		return errPastCutoff

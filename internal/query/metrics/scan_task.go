@@ -101,6 +101,9 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	if err := cmp.Or(s.decodeCandidates(), s.decodeCountedParts()); err != nil {
 		return options, err
 	}
+	if s.readsOnlyCandidates() {
+		options.Timestamps = block.NewTimestampSet(probe.AppendTimestamps(nil, s.candidates))
+	}
 	// Only Partial.AddRows loads timestamps on demand.
 	options.SkipTimes = leaf != nil && len(s.candidates)+len(parameters.CachesMatches) == 0 && !s.dependsOnOrder
 	if len(parameters.CachesMatches) > 0 {

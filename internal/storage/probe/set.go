@@ -51,6 +51,14 @@ func SelectTimeRange(fingerprints []Fingerprint, timeRange model.TimeRange) []Fi
 	return later[:sort.Search(len(later), func(index int) bool { return later[index].Timestamp > timeRange.Max })]
 }
 
+// AppendTimestamps appends those of fingerprints to dst.
+func AppendTimestamps(dst []int64, fingerprints []Fingerprint) []int64 {
+	for _, fingerprint := range fingerprints {
+		dst = append(dst, fingerprint.Timestamp)
+	}
+	return dst
+}
+
 // Stream holds the sorted fingerprints of the probed entries of one stream.
 type Stream struct {
 	Key          model.StreamKey
@@ -73,10 +81,14 @@ func (s Set) Overlaps(first, last []byte, timeRange model.TimeRange) bool {
 	})
 }
 
-// VisitCandidates calls visit for each block of refs. The selected rows, of which there may be none, are those with the
+// VisitCandidates calls visit for blocks of refs. The selected rows, of which there may be none, are those with the
 // stream and the fingerprint of an entry of s, and have their identity loaded.
 func (s Set) VisitCandidates(refs []block.Ref, fetch block.FetchFunc, visit func(*block.Rows) error) error {
-	scanner := block.NewScanner(block.ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true})
+	var timestamps []int64
+	for _, stream := range s {
+		timestamps = AppendTimestamps(timestamps, stream.Fingerprints)
+	}
+	scanner := block.NewScanner(block.ScanOptions{TimeRange: model.AllTime, Timestamps: block.NewTimestampSet(timestamps), SkipLines: true, SkipMetadata: true})
 	defer scanner.Close()
 	var keep []bool
 	return scanner.ScanBlocks(refs, fetch, func(rows *block.Rows) error {
