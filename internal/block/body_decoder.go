@@ -110,23 +110,30 @@ func (r *Rows) readFrameBytes(dst *shred.Strings, kind frameKind) error {
 	if r.info.isVersion1() {
 		return r.decodeVersion1Body(dst, kind)
 	}
-	if record := r.scanner.sharedRecord; record != nil && kind == frameLines {
-		return r.aliasSharedLines(record)
+	if r.scanner.sharedRecord != nil && kind == frameLines {
+		lines, err := r.scanner.loadSharedLines(r.Block)
+		r.aliasLines(lines)
+		return err
 	}
 	cacheable := r.getCacheableBlock(kind)
 	if cacheable != nil && cacheable.cachedLines != nil {
-		dst.Data = append(dst.Data, cacheable.cachedLines...)
+		r.aliasLines(cacheable.cachedLines)
 		return nil
 	}
 	d, err := r.beginFrame(kind)
 	if err != nil {
 		return err
 	}
-	dst.Data = d.ReadBytes(dst.Data)
-	if err := d.End(); err != nil || cacheable == nil {
+	cache, offset := r.scanner.options.LineCache, r.info.getExtent(kind).Offset
+	if cacheable == nil || !cache.RecordMiss(cacheable.Object, offset) {
+		dst.Data = d.ReadBytes(dst.Data)
+		return d.End()
+	}
+	r.aliasLines(d.ReadBytes(nil))
+	if err := d.End(); err != nil {
 		return err
 	}
-	r.scanner.options.LineCache.OfferLines(cacheable.Object, r.info.getExtent(kind).Offset, dst.Data)
+	cache.SetLines(cacheable.Object, offset, dst.Data)
 	return nil
 }
 

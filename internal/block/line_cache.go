@@ -5,8 +5,9 @@ package block
 type LineCache interface {
 	// GetLines returns nil if the lines are not cached. The caller does not modify them.
 	GetLines(object string, offset int64) []byte
-	// OfferLines must not retain lines.
-	OfferLines(object string, offset int64, lines []byte)
+	// RecordMiss precedes the decompression of lines, and reports whether to pass them to SetLines, which retains them.
+	RecordMiss(object string, offset int64) (needsLines bool)
+	SetLines(object string, offset int64, lines []byte)
 }
 
 // findCachedLines sets the cachedLines of the blocks with the given indexes.

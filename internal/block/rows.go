@@ -47,7 +47,7 @@ type Rows struct {
 	lineOffsets, metadataOffsets []uint32
 	// lines and metadata have a string for each row. Those of unselected rows are unspecified.
 	lines, metadata shred.Strings
-	// hasSharedLines means that lines.Data belongs to a SharedRecord. lineBuffer then holds the memory that it replaced.
+	// hasSharedLines means that lines.Data belongs to a cache. lineBuffer then holds the memory that it replaced.
 	hasSharedLines bool
 	lineBuffer     []byte
 	// pushes, pushIndexes, positions and occurrences are PartIdentity.

@@ -273,7 +273,7 @@ func TestPhasesFollowTheRateOfMatches(t *testing.T) {
 	}
 }
 
-func TestRecentLevel0LinesAreDecompressedOnce(t *testing.T) {
+func TestRepeatedSearchesShareRecentLevel0Lines(t *testing.T) {
 	c, random := newTestCluster(t, 3, disableHedges), rand.New(rand.NewPCG(1, 0))
 	run := model.Run{Key: newKey("app", "web")}
 	// A timestamp in the future stays recent on a slow machine.
@@ -284,7 +284,11 @@ func TestRecentLevel0LinesAreDecompressedOnce(t *testing.T) {
 	c.pushRuns(0, run)
 	c.flushPartition(0, 32<<10)
 	var bucketBytes []int64
-	for _, index := range []int{17, 1234} {
+	// Two searches fill the cache, unless a pause of the machine lets it expire.
+	for index := 17; len(bucketBytes) == 0 || bucketBytes[len(bucketBytes)-1] > bucketBytes[0]/10; index += 100 {
+		if index >= len(run.Entries) {
+			t.Fatalf("expected a search that reads no lines, actual bytes of the searches %v", bucketBytes)
+		}
 		request := newLogRequest(fmt.Sprintf(`{app="web"} |= "n=%d;"`, index), logs.Backward, 10)
 		request.TimeRange = model.AllTime
 		result := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), request))
@@ -293,8 +297,8 @@ func TestRecentLevel0LinesAreDecompressedOnce(t *testing.T) {
 		}
 		bucketBytes = append(bucketBytes, result.Statistics.BucketBytes)
 	}
-	if bucketBytes[1] > bucketBytes[0]/10 {
-		t.Errorf("expected the second search to read no lines, actual bytes of both searches %v", bucketBytes)
+	if len(bucketBytes) < 3 {
+		t.Errorf("expected the first search to cache no lines, actual bytes of the searches %v", bucketBytes)
 	}
 }
 

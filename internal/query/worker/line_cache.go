@@ -1,40 +1,39 @@
 package worker
 
 import (
-	"bytes"
 	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
-	"ringlog/internal/memory"
 )
 
-const (
-	// A large tenant's level-0 object lasts for some seconds, in which every search of the tenant decompresses it. That costs
-	// more than a scan of all parts of the last minutes. So its lines stay in memory for cachedLinesLifetime.
-	cachedLinesLifetime = 15 * time.Second
-	// maxCachedSectionAge keeps a backlog, which would not fit, out of the cache.
-	maxCachedSectionAge = time.Minute
-)
+// A large tenant's level-0 object lasts for some seconds, in which every search of a service decompresses that service's blocks.
+// That costs more than a scan of its parts of the last minutes, so the lines stay in memory. Filling new memory costs as much
+// as decompressing, and most blocks are searched only once, so it is the second search of a block that caches it.
+
+// maxCachedSectionAge keeps a backlog, which would not fit, out of the cache.
+const maxCachedSectionAge = time.Minute
 
 type lineKey struct {
 	objectKey string
 	offset    int64
 }
 
-// lineCache is one task's view of the worker's cache.
+// lineCache is one scan's view of the worker's cache.
 type lineCache struct {
-	lines       *memory.Cache[lineKey, []byte]
+	// lines is nil for a block that has been searched once.
+	lines       transientCache[lineKey, []byte]
 	isCacheable map[string]bool
 }
 
-// newLineCache returns nil if no section of the task is cacheable.
-func (t *Task) newLineCache() block.LineCache {
+// newLineCache returns nil if no section of the task can be cached. A scan without a line filter adds nothing: it reads a few
+// rows of blocks that the next one does not need.
+func (t *Task) newLineCache(hasLineFilter bool) block.LineCache {
 	cache := lineCache{t.worker.lines, map[string]bool{}}
 	minTimestamp := time.Now().Add(-maxCachedSectionAge).UnixNano()
 	for _, section := range t.Sections {
 		if section.Summary.TimeRange.Max >= minTimestamp && catalog.IsLevel0Key(section.Key) {
-			cache.isCacheable[section.Key] = true
+			cache.isCacheable[section.Key] = hasLineFilter
 		}
 	}
 	if len(cache.isCacheable) == 0 {
@@ -44,13 +43,21 @@ func (t *Task) newLineCache() block.LineCache {
 }
 
 func (c lineCache) GetLines(objectKey string, offset int64) []byte {
-	lines, _ := c.lines.Get(lineKey{objectKey, offset})
+	lines, _ := c.lines.getValue(lineKey{objectKey, offset})
 	return lines
 }
 
-func (c lineCache) OfferLines(objectKey string, offset int64, lines []byte) {
-	if key := (lineKey{objectKey, offset}); c.isCacheable[objectKey] {
-		c.lines.Set(key, bytes.Clone(lines), int64(len(lines)))
-		time.AfterFunc(cachedLinesLifetime, func() { c.lines.Invalidate(key) })
+func (c lineCache) RecordMiss(objectKey string, offset int64) (needsLines bool) {
+	if !c.isCacheable[objectKey] {
+		return false
 	}
+	_, wasSearched := c.lines.getValue(lineKey{objectKey, offset})
+	if !wasSearched {
+		c.SetLines(objectKey, offset, nil)
+	}
+	return wasSearched
+}
+
+func (c lineCache) SetLines(objectKey string, offset int64, lines []byte) {
+	c.lines.setValue(lineKey{objectKey, offset}, lines, int64(len(objectKey)+cap(lines)))
 }

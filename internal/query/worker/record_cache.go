@@ -47,10 +47,10 @@ func (t *Task) measureRecentRecords() {
 func (t *Task) ScanRecord(ctx context.Context, scanner *block.Scanner, index int, visit func(*block.Rows) error) (isRead bool, err error) {
 	listed, cache := &t.Records[index], t.worker.records
 	key := recordKey{t.header.Tenant, listed.GetKey()}
-	if shared, isCached := cache.Get(key); isCached {
+	if shared, isCached := cache.getValue(key); isCached {
 		err := scanner.ScanSharedRecord(shared, visit)
 		if errors.Is(err, block.ErrCorrupt) {
-			cache.Invalidate(key)
+			cache.entries.Invalidate(key)
 			return true, t.explainRecordError(listed, err)
 		}
 		return true, cmp.Or(err, t.Checkpoint(ctx))
@@ -60,12 +60,11 @@ func (t *Task) ScanRecord(ctx context.Context, scanner *block.Scanner, index int
 		if !t.cachesRecord(listed) {
 			return scanner.ScanRecord(record, visit)
 		}
-		shared, err := block.NewSharedRecord(record)
+		shared, err := block.NewSharedRecord(record, func() error { return t.Checkpoint(ctx) })
 		if err != nil {
 			return err
 		}
-		cache.Set(key, shared, int64(len(record))+listed.RawBytes)
-		time.AfterFunc(cachedLinesLifetime, func() { cache.Invalidate(key) })
+		cache.setValue(key, shared, shared.GetMemoryBytes()+listed.RawBytes)
 		return scanner.ScanSharedRecord(shared, visit)
 	})
 	return isRead, err

@@ -51,8 +51,8 @@ type Worker struct {
 	config  Config
 	bucket  *bucketReader
 	indexes *memory.Cache[indexKey, *block.Index]
-	lines   *memory.Cache[lineKey, []byte]
-	records *memory.Cache[recordKey, *block.SharedRecord]
+	lines   transientCache[lineKey, []byte]
+	records transientCache[recordKey, *block.SharedRecord]
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
@@ -64,8 +64,8 @@ func New(config Config) *Worker {
 	}
 	return &Worker{
 		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
-		lines:          memory.NewCache[lineKey, []byte](config.Memory),
-		records:        memory.NewCache[recordKey, *block.SharedRecord](config.Memory),
+		lines:          newTransientCache[lineKey, []byte](config.Memory),
+		records:        newTransientCache[recordKey, *block.SharedRecord](config.Memory),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
 		bucketRequests: newCounter("bucket_requests_total", "Range reads that no cache answered."),
