@@ -16,7 +16,7 @@ var (
 	MethodAppend       = Method{ID: 200, Class: ClassWrite}   // a record with the writer's ring version, appendResponse
 	MethodExchange     = Method{ID: 201, Class: ClassControl} // exchangeRequest, none
 	MethodFetch        = Method{ID: 202, Class: ClassBulk}    // fetchRequest, replica.Fetched
-	MethodList         = Method{ID: 203, Class: ClassBulk}    // listRequest, listResponse
+	MethodList         = Method{ID: 203, Class: ClassQuery}   // listRequest, listResponse
 	MethodAppendExcess = Method{ID: 204, Class: ClassWrite}   // MethodAppend for a record with IsAboveBaseline
 )
 
@@ -26,7 +26,7 @@ var (
 	MethodRenewRateLease = Method{ID: 301, Class: ClassControl} // a distributor's demand, its share of a tenant's rate
 )
 
-// The IDs of query tasks. A wire.Procedure gives each its types and ClassBulk.
+// The IDs of query tasks. A wire.Procedure gives each its types and ClassQuery.
 const (
 	ProcedureCollectLogs   = 420
 	ProcedureReduceTies    = 421
