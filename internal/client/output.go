@@ -39,6 +39,9 @@ type Printer struct {
 	isTerminal, keepsInvalidUTF8 bool
 	// streamTexts holds the text of the label sets of the current result, by their addresses.
 	streamTexts map[*model.Label]string
+	// secondText is a time within the Unix time second, in textTimeLayout.
+	secondText []byte
+	second     int64
 	// csvWriter is nil until the header is written.
 	csvWriter *csv.Writer
 }
@@ -92,7 +95,7 @@ func (p *Printer) printEntry(entry *Entry, isSample bool) {
 	output := p.writer.AvailableBuffer()
 	switch p.format {
 	case OutputText:
-		output = time.Unix(0, entry.Timestamp).AppendFormat(output, textTimeLayout)
+		output = p.appendTextTime(output, entry.Timestamp)
 		output = append(append(append(output, ' '), p.formatLabels(entry.Labels)...), ' ')
 		output = append(output, entry.Line...)
 	case OutputRaw:
@@ -104,6 +107,18 @@ func (p *Printer) printEntry(entry *Entry, isSample bool) {
 		return
 	}
 	_, _ = p.writer.Write(append(p.sanitizeText(output), '\n'))
+}
+
+func (p *Printer) appendTextTime(dst []byte, timestamp int64) []byte {
+	const fractionStart, fractionEnd = len("2006-01-02T15:04:05."), len("2006-01-02T15:04:05.000")
+	instant := time.Unix(0, timestamp)
+	if instant.Unix() != p.second || p.secondText == nil {
+		p.second = instant.Unix()
+		p.secondText = instant.AppendFormat(p.secondText[:0], textTimeLayout)
+	}
+	fraction := instant.Nanosecond() / int(time.Millisecond)
+	dst = append(append(dst, p.secondText[:fractionStart]...), '0'+byte(fraction/100), '0'+byte(fraction/10%10), '0'+byte(fraction%10))
+	return append(dst, p.secondText[fractionEnd:]...)
 }
 
 func (p *Printer) sanitizeText(text []byte) []byte {

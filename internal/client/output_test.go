@@ -31,6 +31,8 @@ func TestResponsesAreDecodedAndPrinted(t *testing.T) {
 				`{"timestamp":"2023-11-14T22:13:21Z","labels":{"a":"1"},"value":"+Inf"}` + "\n"},
 		{"vector", `{"data":{"resultType":"vector","result":[{"metric":{"a":"1"},"value":[5,"0.25"]}]}}`,
 			OutputText, false, formatTime(5) + ` {a="1"} 0.25` + "\n"},
+		{"times", `{"data":{"resultType":"matrix","result":[{"metric":{},"values":[[5.007,"1"],[5.9809,"2"],[6,"3"]]}]}}`, OutputText, false,
+			time.UnixMilli(5007).Format(textTimeLayout) + " {} 1\n" + time.UnixMilli(5980).Format(textTimeLayout) + " {} 2\n" + formatTime(6) + " {} 3\n"},
 		{"scalar", `{"data":{"resultType":"scalar","result":[5,"3"]}}`, OutputRaw, false, "3\n"},
 		{"csv", `{"data":{"resultType":"streams","result":[{"stream":{"a":"1"},"values":[["1"," =1+2"],["2","'a"],["3","a,\"\n",{}]]}]}}`, OutputCSV, false,
 			`timestamp,labels,line,fields

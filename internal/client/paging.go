@@ -70,6 +70,13 @@ func findLastTimestamp(entries []Entry) int {
 
 // sortEntries orders entries by timestamp, and keeps the order of each stream's equal timestamps.
 func sortEntries(entries []Entry, forward bool) {
+	sign := 1
+	if !forward {
+		sign = -1
+	}
+	if slices.IsSortedFunc(entries, func(a, b Entry) int { return sign * cmp.Compare(a.Timestamp, b.Timestamp) }) {
+		return
+	}
 	type sortKey struct {
 		rank  int64
 		index int

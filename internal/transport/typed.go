@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -16,6 +17,11 @@ var cborEncoder, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
 
 // Marshal returns the CBOR encoding that the typed functions use.
 func Marshal(value any) ([]byte, error) { return cborEncoder.Marshal(value) }
+
+// MarshalTo passes the result of Marshal to output, without a copy.
+func MarshalTo(output io.Writer, value any) error {
+	return cborEncoder.NewEncoder(output).Encode(value)
+}
 
 // Unmarshal is the inverse of Marshal.
 func Unmarshal(data []byte, value any) error { return envelope.UnmarshalCBOR(data, value) }

@@ -8,6 +8,9 @@ import (
 	"ringlog/internal/query/plan"
 )
 
+// accountingBytes is the growth of a result after which the materializer reserves memory and offers its CPU slot.
+const accountingBytes = 16 << 10
+
 // materializer turns the pages of one query into its result.
 type materializer struct {
 	*logQuery
@@ -27,12 +30,19 @@ func (m *materializer) addPage(ctx context.Context, candidates []*candidate) err
 	return m.query.RunWithLabelMemory(ctx, func(labels *plan.LabelMemory) error {
 		return m.query.RunWithCPU(ctx, func(checkpoint func() error) error {
 			processor.SetCheckpoint(labels.WrapCheckpoint(processor.GetLabelBytes, checkpoint))
-			for ; index < len(candidates); index++ {
+			for accountedBytes := m.retainedBytes; index < len(candidates); index++ {
 				if err := m.addEntry(processor, candidates[index]); err != nil {
 					return err
 				}
 				candidates[index] = nil
 				labels.Release()
+				if m.retainedBytes-accountedBytes < accountingBytes && index+1 < len(candidates) {
+					continue
+				}
+				accountedBytes = m.retainedBytes
+				if err := m.query.ReserveResult(accountedBytes); err != nil {
+					return err
+				}
 				if err := checkpoint(); err != nil {
 					return err
 				}
@@ -53,5 +63,5 @@ func (m *materializer) addEntry(processor *logql.Processor, found *candidate) er
 	m.storedBytes += sumSizes(found) + int64(len(entry.Line)-len(found.Entry.Line))
 	m.decodedBytes += int64(entry.EstimateBytes())
 	m.retainedBytes = max(m.storedBytes, m.decodedBytes)
-	return m.query.ReserveResult(m.retainedBytes)
+	return nil
 }

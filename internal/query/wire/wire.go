@@ -10,6 +10,7 @@ import (
 
 	"github.com/minio/minlz"
 
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/transport"
@@ -103,25 +104,30 @@ const (
 	maxBlockOverheadBytes = 16
 )
 
+// blockBytes fits in the CPU's cache. Blocks of 8 MiB take 1.7 times as long, and are 4% smaller.
+const blockBytes = 256 << 10
+
 // Encode returns a Request or a Reply as CBOR in MinLZ blocks. Sending a byte of log lines costs more than compressing it.
 func Encode(message any) ([]byte, error) {
-	data, err := transport.Marshal(message)
-	if err != nil {
-		return nil, err
-	}
-	encoded := make([]byte, 0, len(data)+(len(data)/minlz.MaxBlockSize+1)*maxBlockOverheadBytes)
-	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
-		// The block is encoded in place, so append copies it onto itself.
-		compressed, err := minlz.Encode(encoded[len(encoded)+blockLengthBytes:cap(encoded)], chunk, minlz.LevelFastestSIMD)
+	var writer blockWriter
+	err := transport.MarshalTo(&writer, message)
+	return writer.encoded, err
+}
+
+// blockWriter compresses the data of each Write.
+type blockWriter struct{ encoded []byte }
+
+func (w *blockWriter) Write(data []byte) (int, error) {
+	buffer := bufferpool.Get(min(len(data), blockBytes) + maxBlockOverheadBytes)
+	defer bufferpool.Put(buffer)
+	for chunk := range slices.Chunk(data, blockBytes) {
+		compressed, err := minlz.Encode(buffer[:cap(buffer)], chunk, minlz.LevelFastestSIMD)
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		encoded = append(binary.LittleEndian.AppendUint32(encoded, uint32(len(compressed))), compressed...)
+		w.encoded = append(binary.LittleEndian.AppendUint32(w.encoded, uint32(len(compressed))), compressed...)
 	}
-	if len(encoded) < cap(encoded)/2 {
-		return slices.Clone(encoded), nil
-	}
-	return encoded, nil
+	return len(data), nil
 }
 
 // MeasureDecodedBytes returns the size of the CBOR that Decode would decompress.
