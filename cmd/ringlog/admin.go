@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,7 @@ func newAdminCommand() *cobra.Command {
 		newRingCommand(f), newRemoveNodeCommand(f), newDeclareLostCommand(f), newRepairRingCommand(f), newFlushCommand(f), newCompactCommand(f),
 		newVerifyCommand(f), newAbandonObjectCommand(f), newRebuildCommand(f), newTenantCommand(f), newTokenCommand(f),
 		newBackupCommand(f), newRestoreCommand(f), newMoveCommand(f), newRebindCommand(f),
-		newUsageCommand(f), newAuthCommand(f), newFinalizeUpgradeCommand(f), newRepairSettingsCommand(f))
+		newUsageCommand(f), newAdminQueryCommand(f), newAuditCommand(f), newAuthCommand(f), newFinalizeUpgradeCommand(f), newRepairSettingsCommand(f))
 	command.Long = "Inspect and operate a cluster, through any of its nodes.\n" +
 		"Except with 'ringlog cluster', that needs an operator token; see 'ringlog admin token create --help'."
 	command.Example = "  ringlog admin ring\n" +
@@ -80,6 +81,17 @@ func (f *adminFlags) addBucketFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringVar(&f.bucket.URL, "bucket", "", "work directly on this bucket `URL`, as given to 'ringlog serve', instead of through a node")
 	flags.StringVar(&f.bucket.CredentialsFile, "bucket-credentials-file", "", "`file` in the format of ~/.aws/credentials")
+}
+
+// encodeChangedFlags returns the value of each flag in parameterNames that was given, under its parameter's name.
+func encodeChangedFlags(command *cobra.Command, parameterNames map[string]string) url.Values {
+	parameters := url.Values{}
+	for flagName, parameterName := range parameterNames {
+		if flag := command.Flags().Lookup(flagName); flag.Changed {
+			parameters.Set(parameterName, flag.Value.String())
+		}
+	}
+	return parameters
 }
 
 func (f *adminFlags) addJSONFlag(command *cobra.Command) {

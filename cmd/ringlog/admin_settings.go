@@ -19,7 +19,7 @@ import (
 
 // settingsRegistry is implemented by *tenant.Registry on the bucket, and by *admin.Client through a node.
 type settingsRegistry interface {
-	CreateToken(ctx context.Context, tenantID string, scopes []tenant.Scope, description string) (tenant.Token, string, error)
+	CreateTokens(ctx context.Context, requests []tenant.TokenRequest) ([]tenant.CreatedToken, error)
 	ConfirmTokens(ctx context.Context) error
 	ListTokens(ctx context.Context, tenantID string) ([]tenant.Token, error)
 	RevokeToken(ctx context.Context, id string) error

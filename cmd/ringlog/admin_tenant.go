@@ -11,7 +11,7 @@ func newTenantCommand(f *adminFlags) *cobra.Command {
 	var isConfirmed bool
 	list := &cobra.Command{
 		Use:   "list",
-		Short: "List the default limits, and the tenants that have limits of their own",
+		Short: "List the default limits, and the tenants that have limits, tokens or lines",
 		Args:  cobra.NoArgs,
 		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 			tenants, err := client.ListTenants(command.Context())
@@ -65,11 +65,16 @@ func newTenantCommand(f *adminFlags) *cobra.Command {
 		}),
 	}
 	for _, command := range []*cobra.Command{set, unset, applyRetention} {
-		command.Flags().BoolVar(&isConfirmed, "confirm", false, "allow a change that shortens the retention, and so deletes lines")
+		addRetentionConfirmation(command, &isConfirmed)
 	}
-	group := newCommandGroup("tenant", "Show and change tenants' limits and states", list, get, set, unset, applyRetention)
+	group := newCommandGroup("tenant", "Show and change tenants' limits and states",
+		list, get, set, unset, newApplyCommand(f), applyRetention, newSuggestBaselinesCommand(f))
 	group.AddCommand(newLifecycleCommands(f)...)
 	group.Aliases = []string{"tenants"}
 	f.addJSONFlag(group)
 	return group
+}
+
+func addRetentionConfirmation(command *cobra.Command, isConfirmed *bool) {
+	command.Flags().BoolVar(isConfirmed, "confirm", false, "allow a change that shortens the retention, and so deletes lines")
 }

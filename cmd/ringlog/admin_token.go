@@ -3,12 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/admin"
-	"ringlog/internal/tenant"
 )
 
 func newTokenCommand(f *adminFlags) *cobra.Command {
@@ -51,39 +49,4 @@ func newTokenCommand(f *adminFlags) *cobra.Command {
 	f.addBucketFlags(group)
 	f.addJSONFlag(group)
 	return group
-}
-
-func newTokenCreateCommand(f *adminFlags) *cobra.Command {
-	var (
-		tenantID, description string
-		scopeNames            []string
-	)
-	command := &cobra.Command{
-		Use:   "create --scope SCOPES [--tenant TENANT]",
-		Short: "Create a token and print it",
-		Long: "Create a token and print it to standard output. Only its hash is stored, so it cannot be shown again.\n" +
-			"Create the first operator token of a cluster with --bucket, which needs the bucket's credentials and no node.",
-		Example: "  ringlog admin token create --tenant acme --scope write --description 'log agents'\n" +
-			"  ringlog admin token create --tenant acme --scope read,write\n" +
-			"  ringlog admin token create --scope operator \\\n" +
-			"    --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=eu-west-1' > operator.token",
-		Args: cobra.NoArgs,
-		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
-			var scopes []tenant.Scope
-			for _, name := range scopeNames {
-				scopes = append(scopes, tenant.Scope(name))
-			}
-			token, credential, err := registry.CreateToken(command.Context(), tenantID, scopes, description)
-			return printResult(f, command, func(output io.Writer, created admin.CreatedToken) {
-				command.PrintErrf("Created token %s. It cannot be shown again.\n", created.ID)
-				fmt.Fprintln(output, created.Credential)
-			}, admin.CreatedToken{Token: token, Credential: credential}, err)
-		}),
-	}
-	flags := command.Flags()
-	flags.StringSliceVar(&scopeNames, "scope", nil, "`scopes`: any of read, write, rules and delete for a tenant; operator for /admin, /metrics and /debug/pprof")
-	flags.StringVar(&tenantID, "tenant", "", "tenant `ID`; an operator token has none")
-	flags.StringVar(&description, "description", "", "`text` that 'list' shows")
-	cobra.CheckErr(command.MarkFlagRequired("scope"))
-	return command
 }

@@ -12,6 +12,7 @@ import (
 
 	"ringlog/internal/httpserver"
 	"ringlog/internal/node"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/ring"
@@ -112,6 +113,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.DurationVar(&config.Controller.DeadTimeout, "dead-node-timeout", controller.DefaultDeadTimeout, "time after which an unreachable node is replaced")
 	flags.Var((*byteSize)(&config.Controller.PartitionBytesPerSecond), "partition-rate", "raw bytes per second that one partition takes; sizes the tenants' shards")
 	flags.DurationVar(&config.QueryTimeout, "query-timeout", plan.DefaultTimeout, "time limit of a query")
+	flags.DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", control.DefaultSlowThreshold, "log each query that takes at least this long; 0s logs all")
 	flags.IntVar(&config.MaxQuerySeries, "max-query-series", metrics.DefaultMaxSeries, "limit on the series of a metric query")
 	flags.Var((*urlListFlag)(&config.RuleDestinations.AlertmanagerURLs), "alertmanager-url", "base URLs of the Alertmanagers that get the tenants' alerts")
 	flags.Var((*urlListFlag)(&config.RuleDestinations.RemoteWriteURLs), "remote-write-url", "Prometheus remote-write endpoints that get the samples of recording rules")

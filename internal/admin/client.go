@@ -26,7 +26,7 @@ const (
 )
 
 // repeatablePosts holds the paths of the POST requests that may be executed twice, and on another node.
-var repeatablePosts = []string{"/cluster/finalize-upgrade", "/cluster/flush", "/cluster/publish", "/compact", "/verify"}
+var repeatablePosts = []string{"/cluster/finalize-upgrade", "/cluster/flush", "/cluster/publish", "/compact", "/tenants", "/verify"}
 
 // Client calls the operator endpoints of one node.
 type Client struct {
@@ -36,7 +36,7 @@ type Client struct {
 // NewClient returns a Client that sends its requests through httpClient.
 func NewClient(httpClient *client.Client) *Client { return &Client{httpClient} }
 
-// newRequest encodes body as JSON unless it is nil.
+// newRequest encodes body as JSON unless it is nil or a yamlBody.
 func newRequest(method, path string, parameters url.Values, body any) (request client.Request, err error) {
 	request = client.Request{Method: method, Path: "/admin" + path, ProcessingTime: processingTime}
 	if method == http.MethodPost {
@@ -45,7 +45,9 @@ func newRequest(method, path string, parameters url.Values, body any) (request c
 	if len(parameters) > 0 {
 		request.Path += "?" + parameters.Encode()
 	}
-	if body != nil {
+	if content, isYAML := body.(yamlBody); isYAML {
+		request.Header, request.Body = http.Header{"Content-Type": {"application/yaml"}}, content
+	} else if body != nil {
 		request.Header = http.Header{"Content-Type": {"application/json"}}
 		request.Body, err = json.Marshal(body)
 	}
@@ -204,7 +206,7 @@ func (c *Client) repairObject(ctx context.Context, path, key string, isConfirmed
 	return err
 }
 
-// ListTenants returns the default limits, and the tenants that have settings of their own.
+// ListTenants returns the default limits, and all tenants.
 func (c *Client) ListTenants(ctx context.Context) (TenantList, error) {
 	return fetchJSON[TenantList](ctx, c, http.MethodGet, "/tenants", nil, nil)
 }
@@ -226,10 +228,14 @@ func (c *Client) UnsetLimits(ctx context.Context, id string, keys []string, isCo
 	return fetchJSON[Tenant](ctx, c, http.MethodDelete, "/tenants/"+url.PathEscape(id), parameters, nil)
 }
 
-// CreateToken is tenant.Registry.CreateToken.
-func (c *Client) CreateToken(ctx context.Context, tenantID string, scopes []tenant.Scope, description string) (tenant.Token, string, error) {
-	created, err := fetchJSON[CreatedToken](ctx, c, http.MethodPost, "/tokens", nil, TokenRequest{tenantID, scopes, description})
-	return created.Token, created.Credential, err
+// CreateTokens is tenant.Registry.CreateTokens.
+func (c *Client) CreateTokens(ctx context.Context, requests []tenant.TokenRequest) ([]tenant.CreatedToken, error) {
+	if len(requests) == 1 {
+		// A node serves only one bulk request at a time.
+		created, err := fetchJSON[tenant.CreatedToken](ctx, c, http.MethodPost, "/tokens", nil, requests[0])
+		return []tenant.CreatedToken{created}, err
+	}
+	return fetchJSON[[]tenant.CreatedToken](ctx, c, http.MethodPost, "/tokens/bulk", nil, requests)
 }
 
 // ListTokens is tenant.Registry.ListTokens.

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"ringlog/internal/client"
+	"ringlog/internal/model"
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/tenant"
@@ -170,30 +171,43 @@ func PrintTenant(output io.Writer, described Tenant) {
 
 // PrintTenants prints the main limits of each tenant, after the defaults.
 func PrintTenants(output io.Writer, list TenantList) {
-	rows := [][]string{{"TENANT", "BASELINE", "RETENTION", "PARTITIONS", "OVERRIDES"}}
+	rows := [][]string{{"TENANT", "BASELINE", "RETENTION", "PARTITIONS", "OVERRIDES", "STATE"}}
 	for _, described := range append([]Tenant{list.Default}, list.Tenants...) {
 		rows = append(rows, []string{
 			cmp.Or(described.ID, "(all others)"), formatBytes(int64(described.Limits.BaselineBytesPerSecond)) + "/s",
 			described.Limits.Retention.String(), strconv.Itoa(described.ShardSize),
-			strings.Join(slices.Sorted(maps.Keys(described.Overrides.FormatValues())), ","),
+			strings.Join(slices.Sorted(maps.Keys(described.Overrides.FormatValues())), ","), described.State,
 		})
 	}
 	printTable(output, rows)
+	printUnreachableNodes(output, list.UnreachableNodes)
+}
+
+func printUnreachableNodes(output io.Writer, ids []model.NodeID) {
+	if len(ids) > 0 {
+		fmt.Fprintf(output, "\nThe list may be incomplete, since these nodes did not answer: %s\n", ids)
+	}
 }
 
 // PrintTokens prints one row for each token.
 func PrintTokens(output io.Writer, tokens []tenant.Token) {
-	rows := [][]string{{"ID", "TENANT", "SCOPES", "CREATED", "REVOKED", "DESCRIPTION"}}
+	rows := [][]string{{"ID", "TENANT", "SCOPES", "CREATED", "REVOKED", "EXPIRES", "DESCRIPTION"}}
 	for _, token := range tokens {
 		var scopes []string
 		for _, scope := range token.Scopes {
 			scopes = append(scopes, string(scope))
 		}
-		var revoked string
-		if !token.Revoked.IsZero() {
-			revoked = token.Revoked.Format(time.RFC3339)
-		}
-		rows = append(rows, []string{token.ID, token.Tenant, strings.Join(scopes, ","), token.Created.Format(time.RFC3339), revoked, token.Description})
+		rows = append(rows, []string{
+			token.ID, token.Tenant, strings.Join(scopes, ","), formatTime(token.Created), formatTime(token.Revoked), formatTime(token.Expires), token.Description,
+		})
 	}
 	printTable(output, rows)
+}
+
+// formatTime returns "" for the zero time.
+func formatTime(value time.Time) string {
+	if value.IsZero() {
+		return ""
+	}
+	return value.Format(time.RFC3339)
 }

@@ -25,6 +25,8 @@ type FlushResult struct {
 // Tenant describes the settings of one tenant.
 type Tenant struct {
 	ID string `json:"id"`
+	// State is that of Lifecycle.
+	State string `json:"state"`
 	// Limits holds the effective value of every key.
 	Limits tenant.Overrides `json:"limits"`
 	// Overrides holds the values that were set through the operator endpoints.
@@ -33,23 +35,11 @@ type Tenant struct {
 	ShardSize int `json:"shard_size"`
 }
 
-// TenantList describes the tenants that have settings of their own.
+// TenantList describes the tenants that have settings, tokens or lines.
 type TenantList struct {
 	// Default applies to all other tenants. It has no ID.
 	Default Tenant   `json:"default"`
 	Tenants []Tenant `json:"tenants"`
-}
-
-// TokenRequest describes a token to create.
-type TokenRequest struct {
-	// Tenant is empty for an operator token.
-	Tenant      string         `json:"tenant"`
-	Scopes      []tenant.Scope `json:"scopes"`
-	Description string         `json:"description"`
-}
-
-// CreatedToken is a new token with its credential, which cannot be retrieved later.
-type CreatedToken struct {
-	tenant.Token
-	Credential string `json:"credential"`
+	// UnreachableNodes may hold the only lines of further tenants.
+	UnreachableNodes []model.NodeID `json:"unreachable_nodes,omitempty"`
 }

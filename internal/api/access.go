@@ -75,8 +75,8 @@ func (a *Access) checkSite(request *http.Request, allowedHosts []string) error {
 	return nil
 }
 
-// authorizeOperator admits a request to /admin, to /metrics and to the profiles.
-func (a *Access) authorizeOperator(request *http.Request) error {
+// authorizeOperator admits a request to /admin, to /metrics and to the profiles. scope is tenant.ScopeOperator or tenant.ScopeMetrics.
+func (a *Access) authorizeOperator(request *http.Request, scope tenant.Scope) error {
 	_, credential, err := getCredential(request)
 	if err != nil {
 		return err
@@ -91,7 +91,7 @@ func (a *Access) authorizeOperator(request *http.Request) error {
 	if credential == "" && a.IsLocalCluster && a.trustsHeader() && a.ReadOperatorToken == nil {
 		return a.checkSite(request, nil)
 	}
-	_, err = a.verifyScope(request.Context(), credential, tenant.ScopeOperator)
+	_, err = a.verifyScope(request.Context(), credential, scope)
 	return err
 }
 

@@ -96,7 +96,7 @@ func TestAccess(t *testing.T) {
 			return result
 		}
 		actualRead := formatResult(testCase.access.authorizeTenant(request, tenant.ScopeRead))
-		actualOperator := formatResult("ok", testCase.access.authorizeOperator(request))
+		actualOperator := formatResult("ok", testCase.access.authorizeOperator(request, tenant.ScopeOperator))
 		if actualRead != testCase.expectedRead || actualOperator != testCase.expectedOperator {
 			t.Errorf("mode %s, loopback %t, headers %q: expected %s and %s, actual %s and %s", testCase.access.Mode,
 				testCase.access.IsLoopback, testCase.headers, testCase.expectedRead, testCase.expectedOperator, actualRead, actualOperator)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ringlog/internal/admin"
+	"ringlog/internal/audit"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/tenant"
@@ -19,7 +20,7 @@ import (
 
 func (s *server) registerDeletionRoutes() {
 	handle := func(method string, serve tenantHandler) {
-		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, s.admitRead(serve))
+		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, s.auditTenantChanges(s.admitRead(serve)))
 	}
 	handle(http.MethodGet, s.serveDeleteRequestList)
 	handle(http.MethodPost, s.serveDeleteRequest)
@@ -88,7 +89,7 @@ func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Re
 	}
 	writer.Header().Set("X-Delete-Request-ID", id)
 	// The query is not logged, since it may name what the tenant erases.
-	s.Logger.Info("a tenant requested a deletion", "tenant", tenantID, "request_id", id)
+	audit.Describe(request.Context(), tenantID, "request_id=%s", id)
 	return s.announceChange(writer, request)
 }
 
@@ -105,7 +106,7 @@ func (s *server) serveDeleteCancellation(writer http.ResponseWriter, request *ht
 	if err := s.Tenants.CancelDeleteRequest(request.Context(), tenantID, id, time.Unix(0, parameters.now), isForced); err != nil {
 		return err
 	}
-	s.Logger.Info("a tenant canceled a deletion", "tenant", tenantID, "request_id", id)
+	audit.Describe(request.Context(), tenantID, "request_id=%s", id)
 	return s.announceChange(writer, request)
 }
 

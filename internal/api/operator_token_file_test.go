@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"ringlog/internal/tenant"
 	"testing"
 )
 
@@ -30,7 +31,7 @@ func TestOnlyTheCurrentTokenOfTheFileIsAccepted(t *testing.T) {
 		for _, token := range []string{firstToken, secondToken, thirdToken, shortToken, ""} {
 			request := httptest.NewRequest(http.MethodGet, "/admin/ring", nil)
 			request.Header.Set("Authorization", "Bearer "+token)
-			if err := access.authorizeOperator(request); (err == nil) != (token == expected) {
+			if err := access.authorizeOperator(request, tenant.ScopeOperator); (err == nil) != (token == expected) {
 				t.Errorf("with the token %q: error %v, expected only %q to be accepted", token, err, expected)
 			}
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"ringlog/internal/clock"
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
@@ -123,14 +125,16 @@ func (p *parameters) getRange(defaultSince time.Duration) (start, end int64) {
 	if end < start {
 		p.fail("end (%s) must not be before start (%s)", formatTime(end), formatTime(start))
 	}
+	p.err = cmp.Or(p.err, control.CheckRange(p.ctx, start, end))
 	if uint64(end-start) > uint64(maxSearchRange) {
 		admission.MarkHeavy(p.ctx)
 	}
 	return start, end
 }
 
-// getTimeBefore returns the time that precedes end by the parameter since.
+// getTimeBefore returns the time that precedes end by the parameter since. The default is at most the tenant's max_query_length.
 func (p *parameters) getTimeBefore(end int64, defaultSince time.Duration) int64 {
+	defaultSince = min(defaultSince, cmp.Or(control.GetLimits(p.ctx).MaxLength, defaultSince))
 	return convertToNanoseconds(time.Unix(0, end).Add(-p.getDuration("since", defaultSince)))
 }
 

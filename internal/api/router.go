@@ -12,7 +12,7 @@ func (s *server) HandleOperator(pattern string, serve module.Handler, parameterN
 
 // HandleTenant implements module.Router.
 func (s *server) HandleTenant(pattern string, scope tenant.Scope, serve module.TenantHandler) {
-	s.handleTenant(pattern, scope, serve)
+	s.handleTenant(pattern, scope, s.auditTenantChanges(serve))
 }
 
 // HandleQuery implements module.Router.
@@ -20,5 +20,5 @@ func (s *server) HandleQuery(path string, serve module.TenantHandler) { s.handle
 
 // HandleTenantRead implements module.Router.
 func (s *server) HandleTenantRead(pattern string, serve module.TenantHandler) {
-	s.handleTenant(pattern, tenant.ScopeRead, s.admitRead(s.scheduleResponse(serve)))
+	s.handleTenant(pattern, tenant.ScopeRead, s.newQueryHandler(serve))
 }

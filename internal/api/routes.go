@@ -1,11 +1,14 @@
 package api
 
 import (
+	"net/http"
+
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ringlog/internal/admin"
 	"ringlog/internal/logql"
 	"ringlog/internal/push"
+	"ringlog/internal/tenant"
 	"ringlog/internal/ui"
 )
 
@@ -48,8 +51,15 @@ func (s *server) registerRoutes() {
 	s.handle("GET "+lokiPrefix+"/tail", s.serveTail)
 
 	s.registerAdminRoutes()
-	// The metrics name tenants.
-	s.handleOperator("GET /metrics", adaptHandler(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}).ServeHTTP))
+	metrics := promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{})
+	s.handle("GET /metrics", func(writer http.ResponseWriter, request *http.Request) error {
+		// The metrics name tenants.
+		err := s.Access.authorizeOperator(request, tenant.ScopeMetrics)
+		if err == nil {
+			metrics.ServeHTTP(writer, request)
+		}
+		return err
+	})
 }
 
 func (s *server) registerAdminRoutes() {
@@ -68,11 +78,13 @@ func (s *server) registerAdminRoutes() {
 	s.handleOperator("POST /admin/settings/apply-retention", s.serveRetentionChange, admin.ConfirmParameter)
 	s.handleOperator("POST /admin/settings/repair", s.serveSettingsRepair, admin.ConfirmParameter)
 	s.handleOperator("GET /admin/tenants", s.serveTenantList)
+	s.handleOperator("POST /admin/tenants", s.withBulkBody(s.serveTenantFile), admin.ConfirmParameter, admin.DryRunParameter)
 	s.handleOperator("GET /admin/tenants/{id}", s.serveTenant)
 	s.handleOperator("PATCH /admin/tenants/{id}", s.serveOverridesUpdate, admin.ConfirmParameter)
 	s.handleOperator("DELETE /admin/tenants/{id}", s.serveOverridesDeletion, "key", admin.ConfirmParameter)
 	s.handleOperator("GET /admin/tokens", s.serveTokenList, "tenant")
 	s.handleOperator("POST /admin/tokens", s.serveTokenCreation)
+	s.handleOperator("POST /admin/tokens/bulk", s.withBulkBody(s.serveBulkTokenCreation))
 	s.handleOperator("DELETE /admin/tokens/{id}", s.serveTokenRevocation)
 	s.handleOperator("POST /admin/tokens/confirm", s.serveTokenConfirmation)
 }

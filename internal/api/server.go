@@ -12,8 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/admin"
+	"ringlog/internal/audit"
 	"ringlog/internal/clock"
 	"ringlog/internal/httpserver"
 	"ringlog/internal/memory"
@@ -21,6 +23,7 @@ import (
 	"ringlog/internal/module"
 	"ringlog/internal/query"
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/receipt"
 	"ringlog/internal/ring"
@@ -50,6 +53,8 @@ type Node interface {
 	AbandonDamagedRecords(ctx context.Context, partition model.PartitionID) bool
 	// Compact returns when everything that any node flushed before the call has its final form.
 	Compact(ctx context.Context, deletionDelay time.Duration) error
+	// ListTenantsWithData returns the tenants that have pushed a line, in no order, and the replicas that did not answer.
+	ListTenantsWithData(ctx context.Context) (tenants []string, unreachableNodes []model.NodeID, err error)
 }
 
 // Membership is what the operator endpoints need of the ring. *membership.Service implements it.
@@ -67,8 +72,11 @@ type Config struct {
 	Rings       ring.Provider
 	Membership  Membership
 	Tenants     *tenant.Store
+	Committer   *tenant.Committer
 	Tails       *tail.Service
 	Querier     *query.Services
+	Queries     *control.Registry
+	Audit       *audit.Log
 	Distributor *distributor.Distributor
 	// ConfirmSettings is propagation.Service.ConfirmChanges.
 	ConfirmSettings func(ctx context.Context) error
@@ -93,6 +101,7 @@ type server struct {
 	mux             *http.ServeMux
 	requestDuration *prometheus.HistogramVec
 	routes          []string
+	bulkRequestLock *semaphore.Weighted
 }
 
 // A handler either writes a response and returns nil, or returns an error and writes nothing.
@@ -113,8 +122,9 @@ func newServer(config Config) *server {
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	config.Admission = cmp.Or(config.Admission, admission.NewController())
 	s := &server{
-		Config: config,
-		mux:    http.NewServeMux(),
+		Config:          config,
+		mux:             http.NewServeMux(),
+		bulkRequestLock: semaphore.NewWeighted(1),
 		requestDuration: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "ringlog_http_request_duration_seconds",
 			Help:    "Duration of HTTP requests.",
@@ -149,20 +159,20 @@ func (s *server) handlePublic(pattern string, serve handler) {
 
 func (s *server) handleOperator(pattern string, serve handler, parameterNames ...string) {
 	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
-		if err := s.Access.authorizeOperator(request); err != nil {
+		if err := s.Access.authorizeOperator(request, tenant.ScopeOperator); err != nil {
 			return err
 		}
 		if err := checkAdminParameters(request, parameterNames); err != nil {
 			return err
 		}
-		return serve(writer, request)
+		return s.auditChange(request, "", func(request *http.Request) error { return serve(writer, request) })
 	})
 }
 
 // handleRead registers a path under lokiPrefix that takes its parameters from a URL query or a form.
 func (s *server) handleRead(path string, serve tenantHandler) {
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		s.handleTenant(method+" "+lokiPrefix+path, tenant.ScopeRead, s.admitRead(s.scheduleResponse(serve)))
+		s.handleTenant(method+" "+lokiPrefix+path, tenant.ScopeRead, s.newQueryHandler(serve))
 	}
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
@@ -85,10 +87,10 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 		return err
 	}
 	var opened *tail.Tail
-	err = s.admitRead(func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
+	err = s.admitRead(s.controlQuery(func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
 		opened, err = s.openTail(writer, request, tenantID)
 		return err
-	})(writer, request, tenantID)
+	}))(writer, request, tenantID)
 	if err != nil {
 		return err
 	}
@@ -117,6 +119,10 @@ func (s *server) openTail(writer http.ResponseWriter, request *http.Request, ten
 	tailRequest.IsResumable = request.URL.Query().Has(resumeParameter)
 	if cursor := parameters.values.Get(resumeParameter); cursor != "0" {
 		tailRequest.ResumeFrom = cursor
+	}
+	if tailRequest.ResumeFrom == "" {
+		// The client has derived start from its own clock, and some time ago.
+		parameters.err = cmp.Or(parameters.err, control.CheckRange(request.Context(), tailRequest.Start, parameters.now-int64(time.Minute)))
 	}
 	if parameters.err != nil {
 		return nil, parameters.err

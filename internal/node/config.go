@@ -60,6 +60,8 @@ type Config struct {
 	// QueryTimeout and MaxQuerySeries take defaults if they are 0.
 	QueryTimeout   time.Duration
 	MaxQuerySeries int
+	// SlowQueryThreshold is control.Registry.SlowThreshold.
+	SlowQueryThreshold time.Duration
 	// RuleDestinations receive the results of the rules of tenants without their own.
 	RuleDestinations ruler.Destinations
 	// WallClockError is added to the machine's wall clock, for fault tests.
@@ -90,7 +92,7 @@ func (c *Config) validate() error {
 		"flush-interval": c.Policy.FlushAge < 0, "publish-interval": c.Policy.PublishAge < 0, "pack-interval": c.Policy.PackAge < 0,
 		"compaction-interval": c.CompactionInterval < 0, "deletion-delay": c.DeletionDelay < 0,
 		"expected-nodes": c.Controller.ExpectedNodeCount < 0, "dead-node-timeout": c.Controller.DeadTimeout < 0,
-		"query-timeout": c.QueryTimeout < 0, "max-query-series": c.MaxQuerySeries < 0,
+		"query-timeout": c.QueryTimeout < 0, "max-query-series": c.MaxQuerySeries < 0, "slow-query-threshold": c.SlowQueryThreshold < 0,
 	} {
 		if isNegative {
 			return fmt.Errorf("--%s must not be negative", flag)

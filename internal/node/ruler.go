@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/memory"
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/ruler"
@@ -35,10 +36,12 @@ func (s *services) runRuleQuery(ctx context.Context, tenantID, expression string
 		return logql.Result{}, err
 	}
 	defer admission.MarkFinished(ctx)
-	result, err := s.runAdmittedQuery(ctx, tenantID, expression, instant.UnixNano())
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
+	var result metrics.Result
+	description := control.Description{Tenant: tenantID, Actor: "ruler", FormatRequest: func() string { return expression }}
+	err = s.queries.RunQuery(ctx, description, func(ctx context.Context) (err error) {
+		result, err = s.runAdmittedQuery(ctx, tenantID, expression, instant.UnixNano())
+		return err
+	})
 	return result.Result, err
 }
 

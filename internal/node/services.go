@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/api"
+	"ringlog/internal/audit"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
@@ -21,6 +22,7 @@ import (
 	"ringlog/internal/peer"
 	"ringlog/internal/query"
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/recent"
@@ -87,6 +89,9 @@ type services struct {
 	admission    *admission.Controller
 	usage        *usage.Service
 	ruler        *ruler.Ruler
+	committer    *tenant.Committer
+	queries      *control.Registry
+	audit        *audit.Log
 }
 
 // runServices starts the services unless startCtx ends first, and runs them until ctx ends or one fails. The order matters: the
@@ -164,7 +169,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Scheduler: s.scheduler, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Admission: s.admission, Logger: s.logger, Registry: n.registry,
-		Modules: modules, ConfirmSettings: s.propagation.ConfirmChanges,
+		Modules: modules, ConfirmSettings: s.propagation.ConfirmChanges, Committer: s.committer, Queries: s.queries, Audit: s.audit,
 	}))
 	return group.Wait()
 }
@@ -287,6 +292,8 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.querier = n.newQuerier(s, replicas)
 	s.erasure = n.newErasure(s)
 	s.ruler = n.newRuler(s)
+	s.committer, s.audit = s.newCommitter(), s.newAuditLog()
+	s.queries = &control.Registry{NodeID: s.identity.ID, GetLimits: s.tenants.GetLimits, Logger: s.logger, SlowThreshold: n.config.SlowQueryThreshold}
 	s.admission = admission.NewClusterController(s.server, s.client, s.rings)
 	return nil
 }

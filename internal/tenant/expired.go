@@ -75,7 +75,7 @@ func (t *transaction) findLengthenedTenants(previous *registryContent) tenantSet
 		return after.defaultPeriod > before.defaultPeriod || after.streams != before.streams
 	}
 	tenants := tenantSet{defaultTenantKey: isLengthened(defaultTenantKey)}
-	for _, tenant := range slices.Concat(previous.listRetentionKeys(), t.listRetentionKeys()) {
+	for _, tenant := range t.listAffectedTenants(previous) {
 		if isMember := isLengthened(tenant); isMember != tenants[defaultTenantKey] {
 			tenants[tenant] = isMember
 		}

@@ -17,6 +17,13 @@ type File struct {
 	// Limits applies to every tenant.
 	Limits  Overrides `yaml:"limits"`
 	Tenants Sections  `yaml:"tenants"`
+	// IgnoredKeys counts the occurrences of each key that has no effect.
+	IgnoredKeys map[string]int `yaml:"-"`
+}
+
+type fileDocument struct {
+	File File         `yaml:",inline"`
+	Loki lokiDocument `yaml:",inline"`
 }
 
 // ID is a tenant ID that is validated when it is read from YAML.
@@ -31,10 +38,26 @@ func (id *ID) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
-// ParseFile parses the content of a configuration file. An error names its line.
+// ParseFile parses the content of a configuration file, or of Loki's overrides file. An error names its line.
 func ParseFile(content []byte) (File, error) {
-	var file File
-	err := decodeStrictYAML(content, &file)
+	var document fileDocument
+	err := decodeStrictYAML(content, &document)
+	if err == nil {
+		err = document.File.addLokiDocument(&document.Loki)
+	}
+	return document.File, err
+}
+
+// ParseTenantFile is ParseFile for a command that uses only the tenants, of which it requires one.
+func ParseTenantFile(content []byte) (File, error) {
+	file, err := ParseFile(content)
+	if err == nil && len(file.Tenants) == 0 {
+		err = errors.New("the file names no tenant; expected the key tenants, or Loki's overrides")
+	}
+	if file.Limits != (Overrides{}) {
+		file.IgnoredKeys = copyMap(file.IgnoredKeys)
+		file.IgnoredKeys["limits (only for --config)"] = 1
+	}
 	return file, err
 }
 

@@ -24,11 +24,15 @@ func (r *nodeReference) UnmarshalYAML(node *yaml.Node) error {
 
 // UnmarshalYAML decodes the mapping in chunks. Unlike yaml.Node.Decode, decode rejects unknown keys.
 func (s *Sections) UnmarshalYAML(decode func(any) error) error {
+	return decodeInChunks(decode, (*map[ID]Overrides)(s))
+}
+
+func decodeInChunks[Section any](decode func(any) error, target *map[ID]Section) error {
 	var reference nodeReference
 	if err := decode(&reference); err != nil {
 		return err
 	}
-	node, target := reference.node, (*map[ID]Overrides)(s)
+	node := reference.node
 	content := node.Content
 	if node.Kind != yaml.MappingNode || len(content) == 0 {
 		return decode(target)

@@ -44,6 +44,8 @@ type root struct {
 	Suspension suspension `json:"retention_suspended,omitzero"`
 	// HasUnconfirmedTokens is explained in token_confirmation.go.
 	HasUnconfirmedTokens bool `json:"tokens_unconfirmed,omitzero"`
+	// ForwardingEpoch is explained in committer.go.
+	ForwardingEpoch uint64 `json:"forwarding_epoch,omitzero"`
 	// ErasedVersion is the result of GetErasedVersion.
 	ErasedVersion uint64 `json:"erased_version,omitzero"`
 	// ExpiryHold is explained in expired.go. MinExpiryVersion is expiredEntries.MinVersion for all tenants.
@@ -74,6 +76,8 @@ type page struct {
 	Retentions retentionTable            `json:"retentions,omitempty"`
 	// ProposedRetentions holds the tenants that a file names, but Retentions does not yet.
 	ProposedRetentions map[string]proposal `json:"proposed_retentions,omitempty"`
+	// encoded is the stored object of a large page, and otherwise empty. See page_encoding.go.
+	encoded string
 }
 
 func getPageIndex(id string) int { return int(crc32.ChecksumIEEE([]byte(id)) % hashedPageCount) }

@@ -42,6 +42,16 @@ func (o Overrides) FormatValues() map[string]string {
 	return values
 }
 
+// FormatAssignments returns the result of FormatValues as KEY=VALUE, in order.
+func (o Overrides) FormatAssignments() string {
+	var assignments []string
+	for key, value := range o.FormatValues() {
+		assignments = append(assignments, key+"="+value)
+	}
+	slices.Sort(assignments)
+	return strings.Join(assignments, " ")
+}
+
 // Unset returns o without the values of keys.
 func (o Overrides) Unset(keys []string) (Overrides, error) {
 	for _, key := range keys {

@@ -34,6 +34,16 @@ type Limits struct {
 	Spreading        Spreading
 	// AlertmanagerURLs and RemoteWriteURLs, unless empty, replace the node's receivers for the tenant's rules.
 	AlertmanagerURLs, RemoteWriteURLs URLList
+	Query                             QueryLimits
+}
+
+// QueryLimits bounds the queries of one tenant. A zero field means no limit.
+type QueryLimits struct {
+	// MaxLength bounds the time range of one query, and MaxBytes the uncompressed bytes that it scans.
+	MaxLength time.Duration
+	MaxBytes  int64
+	// MaxConcurrentCount applies to the whole cluster.
+	MaxConcurrentCount int
 }
 
 var defaultOverrides = Overrides{
@@ -60,6 +70,9 @@ type Overrides struct {
 	DeleteCancelPeriod     Duration        `yaml:"delete_request_cancel_period,omitempty" json:"delete_request_cancel_period,omitzero"`
 	AlertmanagerURLs       URLList         `yaml:"alertmanager_url,omitempty"          json:"alertmanager_url,omitzero"`
 	RemoteWriteURLs        URLList         `yaml:"remote_write_url,omitempty"          json:"remote_write_url,omitzero"`
+	MaxQueryLength         Duration        `yaml:"max_query_length,omitempty"          json:"max_query_length,omitzero"`
+	MaxQueryBytes          Quantity        `yaml:"max_query_bytes,omitempty"           json:"max_query_bytes,omitzero"`
+	MaxConcurrentQueries   Quantity        `yaml:"max_concurrent_queries,omitempty"    json:"max_concurrent_queries,omitzero"`
 }
 
 // Merge returns o with the non-zero fields of other replacing its own.
@@ -75,6 +88,9 @@ func (o Overrides) Merge(other Overrides) Overrides {
 		DeleteCancelPeriod:     cmp.Or(other.DeleteCancelPeriod, o.DeleteCancelPeriod),
 		AlertmanagerURLs:       cmp.Or(other.AlertmanagerURLs, o.AlertmanagerURLs),
 		RemoteWriteURLs:        cmp.Or(other.RemoteWriteURLs, o.RemoteWriteURLs),
+		MaxQueryLength:         cmp.Or(other.MaxQueryLength, o.MaxQueryLength),
+		MaxQueryBytes:          cmp.Or(other.MaxQueryBytes, o.MaxQueryBytes),
+		MaxConcurrentQueries:   cmp.Or(other.MaxConcurrentQueries, o.MaxConcurrentQueries),
 	}
 }
 
@@ -88,5 +104,6 @@ func (o Overrides) convertToLimits() Limits {
 		Spreading:              o.Spreading,
 		AlertmanagerURLs:       o.AlertmanagerURLs,
 		RemoteWriteURLs:        o.RemoteWriteURLs,
+		Query:                  QueryLimits{time.Duration(o.MaxQueryLength), int64(o.MaxQueryBytes), int(o.MaxConcurrentQueries)},
 	}
 }

@@ -38,6 +38,8 @@ type Registry struct {
 	root   document.VersionedWithPayload[root, header]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
+	// lastMarker is the last result of readMarker.
+	lastMarker atomic.Pointer[document.MarkerSnapshot[header]]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
 	// lengtheningLock keeps them from reading the same manifests. It precedes updateLock.
@@ -173,11 +175,11 @@ func (r *Registry) readPages(ctx context.Context, current document.Snapshot[root
 	}
 	content := &registryContent{root: current}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequests)
 	for index, reference := range current.Value.Pages {
 		if reference == previous.root.Value.Pages[index] {
 			content.pages[index] = previous.pages[index]
 		} else if reference.Key != "" {
+			content.pages[index] = previous.pages[index]
 			group.Go(func() error { return r.readPage(groupCtx, reference, &content.pages[index]) })
 		}
 	}
@@ -195,6 +197,7 @@ func (r *Registry) readPages(ctx context.Context, current document.Snapshot[root
 	return content, err
 }
 
+// readPage replaces target, which is as in decodePage.
 func (r *Registry) readPage(ctx context.Context, reference pageReference, target *page) error {
 	data, _, err := r.bucket.Get(ctx, reference.Key, "")
 	if errors.Is(err, bucket.ErrNotFound) {
@@ -203,7 +206,7 @@ func (r *Registry) readPage(ctx context.Context, reference pageReference, target
 	if err != nil {
 		return err
 	}
-	if err := decodeObject(reference.Key, data, target); err != nil {
+	if err := decodePage(reference.Key, data, target); err != nil {
 		return fmt.Errorf("decode object %s: %w", reference.Key, err)
 	}
 	if target.Version < reference.Version {

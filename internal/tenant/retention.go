@@ -152,6 +152,14 @@ func checkNotShortened(before, after *registryContent, tenants []string) error {
 	return NewUnconfirmedError("this shortens the retention %s, which deletes the older lines", strings.Join(changes, ", "))
 }
 
+// readShorteningTime returns the confirmed time, or else the zero time. An unknown expiry then counts as later than the change.
+func (r *Registry) readShorteningTime(ctx context.Context) (confirmedTime time.Time) {
+	if r.readConfirmedTime != nil {
+		confirmedTime, _ = r.readConfirmedTime(ctx)
+	}
+	return confirmedTime
+}
+
 // UpdateOverrides replaces the overrides of tenant, which take precedence over the configuration file, with the result
 // of modify. modify may be called several times, and must be idempotent. A shorter retention needs isConfirmed.
 func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirmed bool, modify func(Overrides) (Overrides, error)) error {
@@ -159,13 +167,14 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 		return status.Errorf(status.InvalidArgument, "%w", err)
 	}
 	var confirmedTime time.Time
-	if isConfirmed && r.readConfirmedTime != nil {
-		confirmedTime, _ = r.readConfirmedTime(ctx) // Without it, an unknown expiry counts as later than this change.
+	if isConfirmed {
+		confirmedTime = r.readShorteningTime(ctx)
 	}
 	err := r.update(ctx, func(t *transaction) error {
 		before := t.registryContent
 		next, err := modify(before.getOverrides(tenant))
-		if err != nil || next == before.getOverrides(tenant) {
+		previous, exists := before.pages[getPageIndex(tenant)].Overrides[tenant]
+		if err != nil || next == previous && exists == (next != Overrides{}) {
 			return err
 		}
 		overrides := t.editPage(getPageIndex(tenant)).Overrides

@@ -135,6 +135,9 @@ func (s *Store) applyFile(content []byte) error {
 	if err != nil {
 		return fmt.Errorf("configuration file %s: %w", s.config.FilePath, err)
 	}
+	if len(file.IgnoredKeys) > 0 {
+		s.config.Logger.Warn("keys of the configuration file have no effect", "path", s.config.FilePath, "occurrences", file.IgnoredKeys)
+	}
 	s.file.Store(&file)
 	return nil
 }
@@ -310,7 +313,7 @@ func (s *Store) VerifyToken(ctx context.Context, credential string) (Token, erro
 		}
 		stored, _ = s.content.Load().findToken(id)
 	}
-	return stored.verify(credential)
+	return stored.verify(credential, s.getCurrentTime)
 }
 
 // waitForRefresh reports whether a refresh that starts after the call succeeds within unknownTokenTimeout.

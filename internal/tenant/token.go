@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,13 +18,14 @@ import (
 // Scope is one permission of a token.
 type Scope string
 
-// The scopes. All but ScopeOperator apply to the token's tenant. An operator token has no tenant and no other scope.
+// The scopes. A token with ScopeOperator or ScopeMetrics has no tenant and no other scope. The others apply to the token's tenant.
 const (
 	ScopeRead     Scope = "read"
 	ScopeWrite    Scope = "write"
 	ScopeRules    Scope = "rules"
 	ScopeDelete   Scope = "delete"
 	ScopeOperator Scope = "operator"
+	ScopeMetrics  Scope = "metrics"
 )
 
 var tenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules, ScopeDelete}
@@ -33,6 +35,8 @@ const (
 	credentialPrefix    = "ringlog_"
 	tokenIDLength       = 16
 	maxDescriptionBytes = 256
+	// maxExpiryYear is the last one of RFC 3339.
+	maxExpiryYear = 9999
 )
 
 // Token describes one access token. It does not contain the credential.
@@ -42,26 +46,62 @@ type Token struct {
 	Scopes      []Scope   `json:"scopes"`
 	Description string    `json:"description,omitzero"`
 	Created     time.Time `json:"created"`
-	// Revoked is the zero time while the token is valid.
+	// Expires is the zero time if the token never expires, and Revoked unless it was revoked.
+	Expires time.Time `json:"expires,omitzero"`
 	Revoked time.Time `json:"revoked,omitzero"`
 }
 
-// HasScope reports whether t grants scope.
-func (t Token) HasScope(scope Scope) bool { return slices.Contains(t.Scopes, scope) }
+// TokenRequest describes a token to create. Its fields are those of Token.
+type TokenRequest struct {
+	Tenant      string    `json:"tenant"`
+	Scopes      []Scope   `json:"scopes"`
+	Description string    `json:"description"`
+	Expires     time.Time `json:"expires,omitzero"`
+}
+
+// GetSortedScopes returns the Scopes of the requested Token.
+func (r TokenRequest) GetSortedScopes() []Scope {
+	return slices.Compact(slices.Sorted(slices.Values(r.Scopes)))
+}
+
+// CreatedToken is a new token with its credential, which cannot be recovered later.
+type CreatedToken struct {
+	Token
+	Credential string `json:"credential"`
+}
+
+// HasScope reports whether t grants scope. ScopeOperator includes ScopeMetrics.
+func (t Token) HasScope(scope Scope) bool {
+	return slices.Contains(t.Scopes, scope) || scope == ScopeMetrics && slices.Contains(t.Scopes, ScopeOperator)
+}
+
+// CheckValid returns status.Unauthenticated if t is revoked or has expired. It calls getTime only if t can expire.
+func (t Token) CheckValid(getTime func() time.Time) error {
+	if !t.Revoked.IsZero() {
+		return status.Errorf(status.Unauthenticated, "token %s was revoked", t.ID)
+	}
+	if !t.Expires.IsZero() && !getTime().Before(t.Expires) {
+		return status.Errorf(status.Unauthenticated, "token %s expired at %s", t.ID, t.Expires.Format(time.RFC3339))
+	}
+	return nil
+}
 
 func (t Token) validate() error {
+	if !t.Expires.IsZero() && (!t.Expires.After(t.Created) || t.Expires.Year() > maxExpiryYear) {
+		return status.Errorf(status.InvalidArgument, "expires is %s; it must be in the future, and at most in the year %d", t.Expires.Format(time.RFC3339), maxExpiryYear)
+	}
 	if len(t.Description) > maxDescriptionBytes {
 		return status.Errorf(status.InvalidArgument, "description has %d bytes; the limit is %d", len(t.Description), maxDescriptionBytes)
 	}
-	if t.HasScope(ScopeOperator) {
+	if t.HasScope(ScopeMetrics) {
 		if t.Tenant != "" || len(t.Scopes) > 1 {
-			return status.Errorf(status.InvalidArgument, "an operator token cannot have a tenant or another scope")
+			return status.Errorf(status.InvalidArgument, "an operator or metrics token cannot have a tenant or another scope")
 		}
 		return nil
 	}
 	isUnknown := func(scope Scope) bool { return !slices.Contains(tenantScopes, scope) }
 	if len(t.Scopes) == 0 || slices.ContainsFunc(t.Scopes, isUnknown) {
-		return status.Errorf(status.InvalidArgument, "scopes are %q; expected any of %s, or operator", t.Scopes, tenantScopes)
+		return status.Errorf(status.InvalidArgument, "scopes are %q; expected any of %s, or else operator or metrics", t.Scopes, tenantScopes)
 	}
 	if err := model.ValidateTenantID(t.Tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
@@ -75,14 +115,14 @@ type storedToken struct {
 	Hash []byte `json:"sha256"`
 }
 
-// verify returns the token if credential is its credential and it is not revoked.
-func (s storedToken) verify(credential string) (Token, error) {
+// verify returns the token if credential is its credential and it is valid.
+func (s storedToken) verify(credential string, getTime func() time.Time) (Token, error) {
 	hash := sha256.Sum256([]byte(credential))
 	if subtle.ConstantTimeCompare(hash[:], s.Hash) != 1 {
 		return Token{}, errInvalidToken
 	}
-	if !s.Revoked.IsZero() {
-		return Token{}, status.Errorf(status.Unauthenticated, "token %s was revoked", s.ID)
+	if err := s.CheckValid(getTime); err != nil {
+		return Token{}, err
 	}
 	return s.Token, nil
 }
@@ -94,34 +134,73 @@ func (c *registryContent) findToken(id string) (storedToken, bool) {
 	return stored, exists
 }
 
+// GetToken returns the token id as last read, or the zero Token.
+func (r *Registry) GetToken(id string) Token {
+	stored, _ := r.content.Load().findToken(id)
+	return stored.Token
+}
+
+// GetTokenID returns the ID in credential, or "" if that does not have the form of a token's. It verifies nothing.
+func GetTokenID(credential string) string {
+	if id, isWellFormed := parseTokenID(credential); isWellFormed {
+		return id
+	}
+	return ""
+}
+
 func parseTokenID(credential string) (id string, isWellFormed bool) {
 	rest, hasPrefix := strings.CutPrefix(credential, credentialPrefix)
 	id, _, hasSecret := strings.Cut(rest, "_")
 	return id, hasPrefix && hasSecret && len(id) == tokenIDLength
 }
 
-// CreateToken stores a new token, and returns it with its credential, which cannot be recovered later. For an
-// operator token, tenant is "".
-func (r *Registry) CreateToken(ctx context.Context, tenant string, scopes []Scope, description string) (Token, string, error) {
-	var id [tokenIDLength / 2]byte
-	rand.Read(id[:])
-	token := Token{ID: hex.EncodeToString(id[:]), Tenant: tenant, Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))),
-		Description: description, Created: time.Now().UTC()}
-	if err := token.validate(); err != nil {
-		return Token{}, "", err
+// getCurrentTime returns the corrected time on a node, and the machine's elsewhere.
+func (r *Registry) getCurrentTime() time.Time {
+	if r.getTime == nil {
+		return time.Now()
 	}
-	credential := credentialPrefix + token.ID + "_" + rand.Text()
-	hash := sha256.Sum256([]byte(credential))
-	err := r.update(ctx, func(t *transaction) error {
-		if _, exists := t.findToken(token.ID); !exists {
-			t.editPage(getPageIndex(token.ID)).Tokens[token.ID] = storedToken{Token: token, Hash: hash[:]}
-		}
-		return nil
-	})
+	return r.getTime()
+}
+
+// CreateToken is CreateTokens for one token that never expires.
+func (r *Registry) CreateToken(ctx context.Context, tenant string, scopes []Scope, description string) (Token, string, error) {
+	created, err := r.CreateTokens(ctx, []TokenRequest{{Tenant: tenant, Scopes: scopes, Description: description}})
 	if err != nil {
 		return Token{}, "", err
 	}
-	return token, credential, nil
+	return created[0].Token, created[0].Credential, nil
+}
+
+// CreateTokens stores a new token for each of requests, in one commit, and returns them in that order.
+func (r *Registry) CreateTokens(ctx context.Context, requests []TokenRequest) ([]CreatedToken, error) {
+	return r.createTokens(ctx, requests, func(ctx context.Context, c *change) error {
+		return r.update(ctx, func(t *transaction) error { return t.applyChange(c) })
+	})
+}
+
+func (r *Registry) createTokens(ctx context.Context, requests []TokenRequest, commit func(context.Context, *change) error) ([]CreatedToken, error) {
+	created, stored := make([]CreatedToken, len(requests)), make([]storedToken, len(requests))
+	for index, request := range requests {
+		var id [tokenIDLength / 2]byte
+		rand.Read(id[:])
+		token := Token{
+			ID: hex.EncodeToString(id[:]), Tenant: request.Tenant, Scopes: request.GetSortedScopes(),
+			Description: request.Description, Created: r.getCurrentTime().UTC(), Expires: request.Expires.UTC(),
+		}
+		if err := token.validate(); err != nil {
+			if len(requests) > 1 {
+				err = fmt.Errorf("element %d: %w", index, err)
+			}
+			return nil, err
+		}
+		created[index] = CreatedToken{token, credentialPrefix + token.ID + "_" + rand.Text()}
+		hash := sha256.Sum256([]byte(created[index].Credential))
+		stored[index] = storedToken{token, hash[:]}
+	}
+	if err := commit(ctx, &change{Tokens: stored}); err != nil {
+		return nil, err
+	}
+	return created, nil
 }
 
 // RevokeToken invalidates the token id. Revoking a token again succeeds.

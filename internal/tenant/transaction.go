@@ -15,6 +15,8 @@ import (
 type transaction struct {
 	registryContent
 	isEdited [pageCount]bool
+	// keepsReplacedPages leaves deleteReplacedPages to the caller, so that it need not delay the next commit.
+	keepsReplacedPages bool
 }
 
 // editPage returns the page index for modification.
@@ -42,7 +44,10 @@ func (t *transaction) rewritePages() {
 
 // copyMap is maps.Clone, but never returns nil.
 func copyMap[Value any](source map[string]Value) map[string]Value {
-	return maps.Collect(maps.All(source))
+	if source == nil {
+		return map[string]Value{}
+	}
+	return maps.Clone(source)
 }
 
 // update applies modify to the current settings and commits the result. modify may be called several times, and must
@@ -63,10 +68,14 @@ func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) e
 	defer r.updateLock.Release(1)
 	var uploadedKeys []string
 	var last *transaction
-	runAttempt := func(current document.Snapshot[root], _ bool) (*root, error) {
-		content, err := r.readPages(ctx, current, r.content.Load())
-		if err != nil {
-			return nil, err
+	// refreshed is the content that the next attempt need not compare with the marker again, or nil.
+	var refreshed *registryContent
+	runAttempt := func(current document.Snapshot[root], _ bool) (_ *root, err error) {
+		content := refreshed
+		if refreshed = nil; content == nil {
+			if content, err = r.readPages(ctx, current, r.content.Load()); err != nil {
+				return nil, err
+			}
 		}
 		r.advanceContent(content)
 		last, required = &transaction{registryContent: *content}, nil
@@ -94,15 +103,20 @@ func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) e
 		if err := r.Refresh(ctx); err != nil {
 			return nil, err
 		}
-		if err := r.checkConversion(r.content.Load().root.Value.Format); err != nil {
+		refreshed = r.content.Load()
+		if err := r.checkConversion(refreshed.root.Value.Format); err != nil {
 			return nil, err
 		}
-		committed, err := r.root.Update(ctx, r.content.Load().root, runAttempt)
+		committed, err := r.root.Update(ctx, refreshed.root, runAttempt)
 		switch {
 		case errors.Is(err, errSuperseded):
 			continue
 		case err == nil && last != nil:
-			err = r.finishCommit(ctx, &registryContent{root: committed, pages: last.pages})
+			finish := r.finishCommit
+			if last.keepsReplacedPages {
+				finish = r.adoptCommit
+			}
+			err = finish(ctx, &registryContent{root: committed, pages: last.pages})
 		default:
 			r.deleteUnreferencedPages(ctx, uploadedKeys)
 		}
@@ -122,7 +136,6 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 	next := &t.root.Value
 	next.header = header{Format: formatVersion, Version: t.root.Version + 1}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequests)
 	for index, isEdited := range t.isEdited {
 		if !isEdited {
 			continue
@@ -132,7 +145,7 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 		next.Pages[index] = pageReference{Key: key, Version: next.Version}
 		t.pages[index].header = next.header
 		group.Go(func() error {
-			data, err := encodeObject(t.pages[index])
+			data, err := encodePage(&t.pages[index], &r.content.Load().pages[index])
 			if err != nil {
 				return err
 			}
@@ -147,14 +160,26 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 
 // finishCommit fails only if the change has applied to a root that was set back. The next commit repeats its other steps.
 func (r *Registry) finishCommit(ctx context.Context, committed *registryContent) error {
-	marker, _ := r.advanceMarker(ctx, committed.root)
+	err := r.adoptCommit(ctx, committed)
+	if err == nil {
+		r.deleteReplacedPages(ctx)
+	}
+	return err
+}
+
+// adoptCommit is finishCommit without deleteReplacedPages.
+func (r *Registry) adoptCommit(ctx context.Context, committed *registryContent) error {
+	marker, _ := r.markCommit(ctx, committed.root)
 	if err := r.checkRoot(ctx, marker, committed.root); errors.Is(err, document.ErrDamaged) {
 		return err
 	}
 	r.advanceContent(committed)
+	return nil
+}
+
+func (r *Registry) deleteReplacedPages(ctx context.Context) {
 	keys, _ := r.listPageKeys(ctx)
 	r.deleteUnreferencedPages(ctx, keys)
-	return nil
 }
 
 // deleteUnreferencedPages collects the garbage among keys. Only the root of a page's own version can introduce it, so a

@@ -32,7 +32,7 @@ func (r *Registry) ExportCopy(request TransferRequest) (Transfer, error) {
 	transfer := Transfer{Root: encodedRoot, RootETag: content.root.ETag, RootHash: content.root.Hash, Pages: map[int][]byte{}}
 	for index, reference := range content.root.Value.Pages {
 		if err == nil && reference.Key != "" && reference.Key != request.PageKeys[index] {
-			transfer.Pages[index], err = encodeObject(content.pages[index])
+			transfer.Pages[index], err = encodePage(new(content.pages[index]), &page{})
 		}
 	}
 	return transfer, err
@@ -58,7 +58,8 @@ func (r *Registry) ImportCopy(fetch func(TransferRequest) (Transfer, error)) err
 		if reference.Key == request.PageKeys[index] {
 			content.pages[index] = previous.pages[index]
 		} else if reference.Key != "" {
-			if err := decodeObject(reference.Key, transfer.Pages[index], &content.pages[index]); err != nil {
+			content.pages[index] = previous.pages[index]
+			if err := decodePage(reference.Key, transfer.Pages[index], &content.pages[index]); err != nil {
 				return err
 			}
 		}

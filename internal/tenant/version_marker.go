@@ -42,6 +42,9 @@ func newRootDocument(store bucket.Bucket) document.VersionedWithPayload[root, he
 
 func (r *Registry) readMarker(ctx context.Context) (versionMarker, error) {
 	marker, err := r.root.ReadMarker(ctx)
+	if err == nil {
+		r.lastMarker.Store(&marker)
+	}
 	return marker.Value, err
 }
 
@@ -63,4 +66,14 @@ func (r *Registry) advanceMarker(ctx context.Context, marked document.Snapshot[r
 		marker, err = r.root.RaiseMarker(ctx, marker, marked)
 	}
 	return marker.Value, err
+}
+
+// markCommit is advanceMarker after a commit, whose Refresh has just read the marker. The conditional PUT detects any change since.
+func (r *Registry) markCommit(ctx context.Context, committed document.Snapshot[root]) (versionMarker, error) {
+	if known := r.lastMarker.Load(); known != nil && known.Value.Version < committed.Version {
+		if marker, err := r.root.RaiseMarker(ctx, *known, committed); err == nil {
+			return marker.Value, nil
+		}
+	}
+	return r.advanceMarker(ctx, committed)
 }

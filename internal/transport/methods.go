@@ -56,6 +56,19 @@ var (
 	MethodCopySettings     = Method{ID: 605, Class: ClassBulk}    // tenant.TransferRequest, tenant.Transfer
 )
 
+// Methods of onboarding, in node.
+var (
+	MethodCommitSettings  = Method{ID: 606, Class: ClassBulk} // those of tenant.Committer.HandleForwardedChange
+	MethodListHeldTenants = Method{ID: 830, Class: ClassBulk} // none, the tenants with unpublished lines
+)
+
+// Methods of query/control and audit, in node.
+var (
+	MethodListQueries      = Method{ID: 831, Class: ClassBulk}    // none, []control.Status
+	MethodCancelQuery      = Method{ID: 832, Class: ClassControl} // the number of a query, whether it was running
+	MethodSaveAuditEntries = Method{ID: 833, Class: ClassControl} // none, none
+)
+
 // Methods of storage/compactor.
 var (
 	MethodRunCompactionTask = Method{ID: 610, Class: ClassBulk} // Task, none

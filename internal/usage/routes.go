@@ -25,6 +25,7 @@ const (
 func (s *Service) RegisterRoutes(router module.Router) {
 	router.HandleOperator("POST /admin/usage/sample", s.serveSample, "tenant", "start", "end")
 	router.HandleOperator("GET /admin/usage", s.serveReport, "tenant", "start", "end", "format")
+	router.HandleOperator("GET /admin/usage/baselines", s.serveBaselines, "tenant", "start", "end")
 	router.HandleTenantRead("GET /loki/api/v1/usage", s.serveOwnUsage)
 }
 

@@ -25,22 +25,29 @@ type sharedRun struct {
 
 // WaitForRun returns the result of a run that starts after the call, or the cause of the end of ctx.
 func (c *Coalescer) WaitForRun(ctx context.Context) error {
-	c.mutex.Lock()
-	if c.next == nil {
-		c.next = &sharedRun{done: make(chan struct{})}
-	}
-	run := c.next
-	if !c.isRunning {
-		c.isRunning = true
-		go c.executeRuns()
-	}
-	c.mutex.Unlock()
+	run := c.scheduleRun()
 	select {
 	case <-run.done:
 		return run.err
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// RequestRun is WaitForRun without the wait.
+func (c *Coalescer) RequestRun() { c.scheduleRun() }
+
+func (c *Coalescer) scheduleRun() *sharedRun {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.next == nil {
+		c.next = &sharedRun{done: make(chan struct{})}
+	}
+	if !c.isRunning {
+		c.isRunning = true
+		go c.executeRuns()
+	}
+	return c.next
 }
 
 func (c *Coalescer) executeRuns() {

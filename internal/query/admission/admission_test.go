@@ -253,7 +253,7 @@ func TestLeasesOfASilentCoordinatorExpire(t *testing.T) {
 		owner := NewController()
 		for _, event := range []leaseEvent{eventAcquire, eventRenew} {
 			for id := range uint64(2 * burstQueryCount) {
-				if err := owner.windows.applyUpdate(leaseUpdate{windowKey{Tenant: "busy"}, id, event, event == eventRenew, id}); err != nil {
+				if err := owner.windows.applyUpdate(leaseUpdate{windowKey{Tenant: "busy"}, id, event, event == eventRenew, id, 0}); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -294,4 +294,4 @@ func TestSilentOwnerRefusesNothing(t *testing.T) {
 	})
 }
 
-func TestMessages(t *testing.T) { goldentest.RequireMessage[leaseUpdate](t, "lease-update") }
+func TestMessages(t *testing.T) { goldentest.RequireMessage[leaseUpdate](t, "lease-update-with-limit") }

@@ -32,6 +32,8 @@ const (
 	classCheap costClass = iota
 	classScan
 	classHeavy
+	// classLimited counts the calls of RunWithinLimit, whatever their cost.
+	classLimited
 )
 
 type windowKey struct {
@@ -55,6 +57,8 @@ type leaseUpdate struct {
 	IsLate bool       `cbor:"4,keyasint,omitempty"`
 	// CoordinatorID is random for each process.
 	CoordinatorID uint64 `cbor:"5,keyasint"`
+	// MaxCount is the limit of a window of classLimited.
+	MaxCount int `cbor:"6,keyasint,omitempty"`
 }
 
 type lease struct {
@@ -163,6 +167,9 @@ func (t *windowTable) applyUpdate(update leaseUpdate) error {
 	if current == nil {
 		current = &window{leases: map[uint64]lease{}, limit: math.Inf(1)}
 		t.windows[update.Window] = current
+	}
+	if update.Window.Class == classLimited {
+		return current.applyLimitedUpdate(update, now)
 	}
 	if !current.applyUpdate(update, now) {
 		return status.Errorf(status.RateLimited, "tenant %s has %d running queries of this kind, which is all that the cluster can answer in time; retry later",

@@ -31,6 +31,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
@@ -101,6 +102,9 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 		return Result{}, status.Errorf(status.InvalidArgument, "expected a metric query, but this is a log query")
 	}
 	if err := request.Steps.Validate(); err != nil {
+		return Result{}, err
+	}
+	if err := control.CheckWindows(ctx, metricPlan, request.Steps.End); err != nil {
 		return Result{}, err
 	}
 	request.CurrentTime = cmp.Or(request.CurrentTime, s.coordinator.GetCurrentTime())

@@ -36,7 +36,7 @@ func TestLargeRepliesAreDecodedOneAtATime(t *testing.T) {
 		}
 		return nil
 	}
-	if err := s.collectOutcomes(outcomes); err != nil || collectedCount != replyCount {
+	if err := s.collectOutcomes(t.Context(), outcomes); err != nil || collectedCount != replyCount {
 		t.Errorf("collected %d replies with the error %v, expected %d", collectedCount, err, replyCount)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/recovery"
@@ -92,7 +93,7 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 		if err != nil {
 			return err
 		}
-		return s.collectOutcomes(outcomes)
+		return s.collectOutcomes(ctx, outcomes)
 	})
 	if err == nil && s.stale != nil {
 		return s.stale
@@ -175,12 +176,15 @@ func (s *scatter[Parameters, Result]) prepareBatch(indexes []int) *Parameters {
 	return s.job.Prepare(indexes, s.batchCount)
 }
 
-func (s *scatter[Parameters, Result]) collectOutcomes(outcomes []*outcome[Parameters, Result]) error {
+func (s *scatter[Parameters, Result]) collectOutcomes(ctx context.Context, outcomes []*outcome[Parameters, Result]) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for position, finished := range outcomes {
 		outcomes[position] = nil // Only one of the results stays in memory.
 		if err := s.decodeReply(finished); err != nil {
+			return err
+		}
+		if err := control.AddScannedBytes(ctx, finished.reply.Statistics.ProcessedBytes); err != nil {
 			return err
 		}
 		if finished.reply.Stale != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"ringlog/internal/audit"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/ruler"
@@ -64,6 +65,7 @@ var Areas = []Area{
 		ListRoots: ruler.ListDocuments, LoadSnapshot: newDocumentLoader(ruler.VerifyDocument),
 		FinishRestore: ruler.FinishRestore, FinishSalvage: ruler.FinishRestore,
 	},
+	{Prefix: audit.KeyPrefix, IsBackedUp: true, ListRoots: audit.ListKeys, LoadSnapshot: newDocumentLoader(audit.VerifyObject)},
 	// The index of the rules, and their alerts.
 	{Prefix: "rules/"},
 	{Prefix: "settings/", IsBackedUp: true, HasOwnVerification: true, ListRoots: listSettings, LoadSnapshot: loadSettings},

@@ -102,7 +102,10 @@ func (s *Service) announceToQuorums(ctx context.Context, r *ring.Ring, message a
 	return nil
 }
 
-// handleAnnouncement prefers the bucket, so that the source need not send a page to each of a thousand nodes.
+// maxDirectNodeCount is the size of the largest ring whose nodes all copy an announced version from its source, which is faster.
+const maxDirectNodeCount = 16
+
+// handleAnnouncement prefers the bucket in a large ring, so that the source need not send a page to each of a thousand nodes.
 func (s *Service) handleAnnouncement(ctx context.Context, message announcement) error {
 	source := model.Peer{ID: message.SourceID, Address: message.SourceAddress}
 	readBucket := func(ctx context.Context) error {
@@ -111,5 +114,9 @@ func (s *Service) handleAnnouncement(ctx context.Context, message announcement) 
 	readSource := func(ctx context.Context) error {
 		return s.loadVersion(message.Version, func() error { return s.importCopy(ctx, source) })
 	}
-	return runHedged(ctx, slices.Values([]attempt{readBucket, readSource}), 1, sourceHedgeDelay)
+	attempts := []attempt{readBucket, readSource}
+	if current := s.config.Rings.Current(); current != nil && len(current.Nodes) <= maxDirectNodeCount {
+		slices.Reverse(attempts)
+	}
+	return runHedged(ctx, slices.Values(attempts), 1, sourceHedgeDelay)
 }

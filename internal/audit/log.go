@@ -1,0 +1,136 @@
+package audit
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/model"
+	"ringlog/internal/wait"
+)
+
+const (
+	// An operator's entry is saved after operatorSaveDelay. Those of tenants wait for saveInterval, which bounds their objects.
+	operatorSaveDelay = time.Second
+	saveInterval      = time.Minute
+	// lastSaveTimeout bounds how long an outage of the bucket delays a stop.
+	lastSaveTimeout = 3 * time.Second
+	// The unsaved entries of the operators, and those of all tenants, have at most maxPendingBytes each. One tenant has at most
+	// maxTenantPendingBytes. Further entries are only logged.
+	maxPendingBytes       = 8 << 20
+	maxTenantPendingBytes = 256 << 10
+)
+
+// Config configures a Log.
+type Config struct {
+	NodeID model.NodeID
+	Bucket bucket.Bucket
+	Now    func() time.Time
+	Logger *slog.Logger
+	// SaveOnAllNodes calls SaveEntries on every node, and returns those on which that has failed.
+	SaveOnAllNodes func(ctx context.Context) []model.NodeID
+}
+
+// Log is one node's part of the audit log. It is safe for concurrent use.
+type Log struct {
+	config       Config
+	saveRequests wait.Signal
+	// saveLock guards unsaved, whose PUT has failed. It is repeated under the same key, so that no entry is stored twice.
+	saveLock *semaphore.Weighted
+	unsaved  []batch
+
+	mutex   sync.Mutex
+	pending []Entry
+	// operatorBytes and allTenantsBytes divide the size of pending, and tenantBytes the latter.
+	operatorBytes, allTenantsBytes int
+	tenantBytes                    map[string]int
+}
+
+// New returns a Log. It starts no goroutine.
+func New(config Config) *Log {
+	return &Log{config: config, saveRequests: wait.NewSignal(), saveLock: semaphore.NewWeighted(1), tenantBytes: map[string]int{}}
+}
+
+// AddEntry sets the Time and the Node of entry, and records it. It does not wait for the bucket.
+func (l *Log) AddEntry(ctx context.Context, entry Entry, isOperator bool) {
+	entry.Time, entry.Node = l.config.Now().UTC(), string(l.config.NodeID)
+	entry.Tenant, entry.Action, entry.Details = truncateText(entry.Tenant), truncateText(entry.Action), truncateText(entry.Details)
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
+	record.Add("actor", entry.Actor, "remote_address", entry.RemoteAddress, "tenant", entry.Tenant, "action", entry.Action,
+		"details", entry.Details, "status", entry.Status)
+	if !l.enqueueEntry(entry, isOperator) {
+		record.Add("omitted_from_bucket", true)
+	}
+	// Unlike the logger, the handler ignores --log-level. A failure of the log cannot be reported.
+	_ = l.config.Logger.Handler().Handle(ctx, record)
+	if isOperator {
+		l.saveRequests.Notify()
+	}
+}
+
+func (l *Log) enqueueEntry(entry Entry, isOperator bool) (hasRoom bool) {
+	size := entry.measureBytes()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case isOperator && l.operatorBytes < maxPendingBytes:
+		l.operatorBytes += size
+	case !isOperator && l.allTenantsBytes < maxPendingBytes && l.tenantBytes[entry.Tenant] < maxTenantPendingBytes:
+		l.allTenantsBytes += size
+		l.tenantBytes[entry.Tenant] += size
+	default:
+		return false
+	}
+	l.pending = append(l.pending, entry)
+	return true
+}
+
+func (l *Log) takePendingEntries() (entries []Entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	entries, l.pending, l.operatorBytes, l.allTenantsBytes = l.pending, nil, 0, 0
+	clear(l.tenantBytes)
+	return entries
+}
+
+// SaveEntries returns nil once the bucket has each entry that was added before the call.
+func (l *Log) SaveEntries(ctx context.Context) error {
+	if err := l.saveLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.saveLock.Release(1)
+	if err := l.writeUnsavedBatches(ctx); err != nil {
+		return err
+	}
+	l.unsaved = newBatches(l.takePendingEntries())
+	return l.writeUnsavedBatches(ctx)
+}
+
+func (l *Log) writeUnsavedBatches(ctx context.Context) error {
+	for ; len(l.unsaved) > 0; l.unsaved = slices.Delete(l.unsaved, 0, 1) {
+		if err := writeBatch(ctx, l.config.Bucket, l.unsaved[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Run saves the entries until ctx ends, and once more then.
+func (l *Log) Run(ctx context.Context) error {
+	for wait.SleepInterruptibly(ctx, saveInterval, l.saveRequests) && wait.Sleep(ctx, operatorSaveDelay) {
+		if err := l.SaveEntries(ctx); err != nil && ctx.Err() == nil {
+			l.config.Logger.Warn("cannot save the audit log; the next attempt includes its entries", "error", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSaveTimeout)
+	defer cancel()
+	if err := l.SaveEntries(ctx); err != nil {
+		l.config.Logger.Warn("the latest audit entries of this process are only in its log", "error", err)
+	}
+	return nil
+}

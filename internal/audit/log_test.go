@@ -1,0 +1,111 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/goldentest"
+)
+
+func newTestLog() (*Log, *buckettest.Memory, *bytes.Buffer) {
+	objects, output := buckettest.NewMemory(), new(bytes.Buffer)
+	logger := slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelError}))
+	return New(Config{NodeID: "node", Bucket: objects, Now: time.Now, Logger: logger}), objects, output
+}
+
+// readActions returns the stored actions that the URL query selects.
+func readActions(t *testing.T, log *Log, query string) (actions []string) {
+	t.Helper()
+	parameters, _ := url.ParseQuery(query)
+	selected, selectionErr := parseSelection(parameters, time.Now())
+	entries, err := log.readSelection(t.Context(), selected)
+	if err := errors.Join(selectionErr, err); err != nil {
+		t.Fatal(err)
+	}
+	for _, entry := range entries {
+		actions = append(actions, entry.Action)
+	}
+	return actions
+}
+
+func TestEntriesAreStoredOnceThroughLostRepliesAndAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, objects, _ := newTestLog()
+		ctx, stop := context.WithCancel(t.Context())
+		go func() { _ = log.Run(ctx) }()
+		checkActions := func(query string, expected ...string) {
+			t.Helper()
+			if actual := readActions(t, log, query); !slices.Equal(expected, actual) {
+				t.Errorf("%q: expected %q, actual %q", query, expected, actual)
+			}
+		}
+		objects.SetHook(func(_ context.Context, operation bucket.Operation, _ string, apply func() error) error {
+			if err := apply(); err != nil || operation != bucket.OperationPut {
+				return err
+			}
+			return errors.New("injected fault")
+		})
+		log.AddEntry(ctx, Entry{Action: "first", Actor: "a", DetailsByTenant: map[string]string{"acme2": ""}}, true)
+		time.Sleep(2 * operatorSaveDelay)
+		checkActions("", "first")
+		log.AddEntry(ctx, Entry{Action: "second", Tenant: "acme"}, false)
+		time.Sleep(day)
+		log.AddEntry(ctx, Entry{Action: "third", Tenant: "acme2"}, false)
+		objects.SetHook(nil)
+		stop()
+		synctest.Wait()
+		const all = "start=2000-01-01T00:00:00Z"
+		checkActions(all, "first", "second", "third")
+		checkActions(all+"&tenant=acme", "second")
+		checkActions(all+"&tenant=acme2", "first", "third")
+		checkActions(all+"&actor=a", "first")
+		checkActions("start=2000-01-01T00:00:01Z&end=2000-01-01T19:00:02-05:00", "second")
+		checkActions("start=2000-01-01T19:00:02-05:00", "third")
+	})
+}
+
+func TestOneTenantCannotDisplaceTheEntriesOfOthers(t *testing.T) {
+	log, _, output := newTestLog()
+	const floodCount = 2 * maxPendingBytes / maxTextBytes
+	for range floodCount {
+		log.AddEntry(t.Context(), Entry{Tenant: "flood", Action: strings.Repeat("x", 2*maxTextBytes)}, false)
+	}
+	log.AddEntry(t.Context(), Entry{Tenant: "flood", Actor: "kept"}, true)
+	log.AddEntry(t.Context(), Entry{Tenant: "acme", Actor: "kept"}, false)
+	if err := log.SaveEntries(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	keptCount, storedCount := len(readActions(t, log, "actor=kept")), len(readActions(t, log, ""))
+	loggedCount, omittedCount := strings.Count(output.String(), "msg=audit"), strings.Count(output.String(), "omitted_from_bucket")
+	if keptCount != 2 || omittedCount == 0 || loggedCount != floodCount+2 || storedCount+omittedCount != loggedCount {
+		t.Errorf("kept %d of 2 entries; stored %d, omitted %d and logged %d of %d", keptCount, storedCount, omittedCount, loggedCount, floodCount+2)
+	}
+}
+
+func TestInvalidSelectionIsRefused(t *testing.T) {
+	for _, query := range []string{"tenant=", "actor=a&actor=b", "start=yesterday", "end=1", "start=0001-01-01T00:00:00Z", "start=9999-01-01T00:00:00Z"} {
+		parameters, _ := url.ParseQuery(query)
+		if _, err := parseSelection(parameters, time.Now()); err == nil {
+			t.Errorf("%q was accepted", query)
+		}
+	}
+}
+
+func TestObjectMatchesItsGoldenFile(t *testing.T) {
+	entries := []Entry{{time.Unix(1, 2).UTC(), "node", "token:1", "127.0.0.1:2", "acme", "PATCH /admin/tenants/acme", "retention=1d", map[string]string{"a": "b"}, 409}}
+	goldentest.RequireCodec(t, "v1.audit", entries, func(value []Entry) ([]byte, error) { return entriesCodec.Encode(value, 1) },
+		func(data []byte) ([]Entry, error) {
+			value, _, err := entriesCodec.Decode(data)
+			return value, err
+		})
+}

@@ -1,0 +1,107 @@
+package tenant
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"ringlog/internal/parallel"
+	"ringlog/internal/status"
+)
+
+// maxConcurrentDataChecks bounds the calls of Cluster.HasData for one change.
+const maxConcurrentDataChecks = 128
+
+// change is a modification of the settings as data, so that another node can commit it. It applies wholly or not at all.
+type change struct {
+	// Overrides are merged into those of their tenants.
+	Overrides map[string]Overrides `json:"overrides,omitempty"`
+	// IsConfirmed permits any shorter retention, and IsWithoutData one of each new tenant in it.
+	IsConfirmed   bool            `json:"confirmed,omitzero"`
+	IsWithoutData map[string]bool `json:"without_data,omitempty"`
+	// ConfirmedTime is the argument of recordShortening.
+	ConfirmedTime time.Time     `json:"confirmed_time,omitzero"`
+	Tokens        []storedToken `json:"tokens,omitempty"`
+	// ForwardingEpoch is the sender's root.ForwardingEpoch, or nil if the change was not forwarded.
+	ForwardingEpoch *uint64 `json:"forwarding_epoch,omitempty"`
+}
+
+func (c *change) setsRetention() bool {
+	for _, overrides := range c.Overrides {
+		if overrides.Retention != 0 || overrides.StreamRetention != (StreamRetention{}) {
+			return true
+		}
+	}
+	return false
+}
+
+// isNewTenant reports whether no setting of tenant could hide its lines from Cluster.HasData.
+func (c *registryContent) isNewTenant(tenant string) bool {
+	_, hasLifecycle := c.pages[getPageIndex(tenant)].Lifecycles[tenant]
+	return !hasLifecycle && c.getOverrides(tenant) == Overrides{}
+}
+
+// applyChange is idempotent. After an error, t is unchanged.
+func (t *transaction) applyChange(c *change) error {
+	if c.ForwardingEpoch != nil && *c.ForwardingEpoch < t.root.Value.ForwardingEpoch {
+		return status.Errorf(status.Unavailable, "the change has the forwarding epoch %d, and the settings %d", *c.ForwardingEpoch, t.root.Value.ForwardingEpoch)
+	}
+	if len(c.Overrides) > 0 {
+		// The nested transaction copies the pages that it edits, so t stays intact for the comparison and after a refusal.
+		nested := &transaction{registryContent: t.registryContent}
+		if err := checkNotShortened(&t.registryContent, &nested.registryContent, nested.mergeOverrides(c)); err != nil {
+			return err
+		}
+		t.registryContent = nested.registryContent
+		for index, isEdited := range nested.isEdited {
+			t.isEdited[index] = t.isEdited[index] || isEdited
+		}
+	}
+	for _, token := range c.Tokens {
+		if _, exists := t.findToken(token.ID); !exists {
+			t.editPage(getPageIndex(token.ID)).Tokens[token.ID] = token
+		}
+	}
+	return nil
+}
+
+// mergeOverrides returns the changed tenants whose retention c may not shorten, in order. It also stores empty overrides, so that
+// their tenant is listed.
+func (t *transaction) mergeOverrides(c *change) (protectedTenants []string) {
+	before := t.registryContent
+	for tenant, overrides := range c.Overrides {
+		previous, exists := before.pages[getPageIndex(tenant)].Overrides[tenant]
+		if exists && previous.Merge(overrides) == previous {
+			continue
+		}
+		t.editPage(getPageIndex(tenant)).Overrides[tenant] = previous.Merge(overrides)
+		t.recordShortening(&before, tenant, c.ConfirmedTime)
+		if isExempt := c.IsWithoutData[tenant] && before.isNewTenant(tenant); !c.IsConfirmed && !isExempt {
+			protectedTenants = append(protectedTenants, tenant)
+		}
+	}
+	slices.Sort(protectedTenants)
+	return protectedTenants
+}
+
+// findTenantsWithoutData sets c.IsWithoutData for the new tenants of content whose retention c shortens.
+func (c *change) findTenantsWithoutData(ctx context.Context, content *registryContent, hasData func(context.Context, string) (bool, error)) error {
+	tenants := slices.DeleteFunc(slices.Collect(maps.Keys(c.Overrides)), func(tenant string) bool {
+		next := c.Overrides[tenant]
+		isShortened := next.StreamRetention != (StreamRetention{}) || next.Retention != 0 && next.Retention < content.getRetention(tenant)
+		return c.IsConfirmed || !isShortened || !content.isNewTenant(tenant)
+	})
+	results := make([]bool, len(tenants))
+	if err := (parallel.Runner{}).RunUntilError(ctx, len(tenants), maxConcurrentDataChecks, func(ctx context.Context, index int) (err error) {
+		results[index], err = hasData(ctx, tenants[index])
+		return err
+	}); err != nil {
+		return status.Errorf(status.Unavailable, "cannot check whether the shorter retention deletes lines; nothing was changed: %w", err)
+	}
+	c.IsWithoutData = map[string]bool{}
+	for index, tenant := range tenants {
+		c.IsWithoutData[tenant] = !results[index]
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package tenant
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"ringlog/internal/status"
+)
+
+// All changes replace one root, so concurrent writers only make each other retry. A Committer therefore forwards new tokens and
+// overrides to one node, which commits them in groups. That node is no leader: any node may commit at any time, and does so if
+// its call fails.
+//
+// The called node may only be paused, and could then apply its copy after a later change of the same tenant. So the sender first
+// raises root.ForwardingEpoch above the epoch in that copy, which no commit accepts afterwards. No clock is involved.
+
+// A forwarded change may take baseForwardingTimeout, and forwardingTimeoutPerItem for each of its tenants and tokens.
+const (
+	baseForwardingTimeout    = 15 * time.Second
+	forwardingTimeoutPerItem = 2 * time.Millisecond
+)
+
+// ErrNotForwarded is the result of CommitterConfig.Forward if this node should commit the change itself.
+var ErrNotForwarded = errors.New("the change was not sent to another node")
+
+// CommitterConfig configures a Committer.
+type CommitterConfig struct {
+	Registry *Registry
+	// HasData is that of Cluster, and ConfirmChanges that of propagation.Service.
+	HasData        func(ctx context.Context, tenant string) (bool, error)
+	ConfirmChanges func(ctx context.Context) error
+	// Forward calls HandleForwardedChange on another node.
+	Forward func(ctx context.Context, request []byte) (response []byte, err error)
+}
+
+// Committer creates tenants and tokens at a high rate. It is safe for concurrent use.
+type Committer struct {
+	config CommitterConfig
+	// A change of a retention may take several commits and read manifests, so other changes do not wait in its queue.
+	retentionChanges, otherChanges *changeQueue
+}
+
+// NewCommitter returns a Committer.
+func NewCommitter(config CommitterConfig) *Committer {
+	return &Committer{config, newChangeQueue(config.Registry), newChangeQueue(config.Registry)}
+}
+
+// CreateTokens is Registry.CreateTokens.
+func (c *Committer) CreateTokens(ctx context.Context, requests []TokenRequest) ([]CreatedToken, error) {
+	return c.config.Registry.createTokens(ctx, requests, c.submitChange)
+}
+
+// MergeOverrides merges each of sections into the overrides of its tenant, in one commit, and confirms that. A shorter retention
+// needs isConfirmed, unless its tenant has neither lines nor overrides. Lookups on this node may not see the change yet.
+func (c *Committer) MergeOverrides(ctx context.Context, sections Sections, isConfirmed bool) error {
+	prepared, err := c.prepareChange(ctx, sections, isConfirmed)
+	if err != nil {
+		return err
+	}
+	return c.submitChange(ctx, prepared)
+}
+
+// CheckOverrides returns the refusal that MergeOverrides would return, and changes nothing.
+func (c *Committer) CheckOverrides(ctx context.Context, sections Sections, isConfirmed bool) error {
+	prepared, err := c.prepareChange(ctx, sections, isConfirmed)
+	if err != nil {
+		return err
+	}
+	return (&transaction{registryContent: *c.config.Registry.content.Load()}).applyChange(prepared)
+}
+
+func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConfirmed bool) (*change, error) {
+	prepared := &change{Overrides: make(map[string]Overrides, len(sections)), IsConfirmed: isConfirmed}
+	if isConfirmed {
+		prepared.ConfirmedTime = c.config.Registry.readShorteningTime(ctx)
+	}
+	for id, section := range sections {
+		prepared.Overrides[string(id)] = section
+	}
+	return prepared, prepared.findTenantsWithoutData(ctx, c.config.Registry.content.Load(), c.config.HasData)
+}
+
+func (c *Committer) submitChange(ctx context.Context, submitted *change) error {
+	forwarded := *submitted
+	forwarded.ForwardingEpoch = new(c.config.Registry.content.Load().root.Value.ForwardingEpoch)
+	request, err := json.Marshal(forwarded)
+	if err != nil {
+		return err
+	}
+	itemCount := len(submitted.Overrides) + len(submitted.Tokens)
+	callCtx, cancel := context.WithTimeout(ctx, baseForwardingTimeout+time.Duration(itemCount)*forwardingTimeoutPerItem)
+	defer cancel()
+	switch response, err := c.config.Forward(callCtx, request); {
+	case err == nil && len(response) > 0:
+		return status.Errorf(status.Unavailable, "%s", response)
+	case err == nil || status.GetCode(err) == status.Conflict:
+		return err
+	case !errors.Is(err, ErrNotForwarded):
+		if err := c.config.Registry.fenceForwardedChanges(ctx, *forwarded.ForwardingEpoch); err != nil {
+			return err
+		}
+	}
+	if err := c.commitChange(ctx, submitted); err != nil {
+		return err
+	}
+	return c.confirmChange(ctx, submitted)
+}
+
+// HandleForwardedChange commits the change in request. The response is empty, or says why the stored change is not confirmed.
+func (c *Committer) HandleForwardedChange(ctx context.Context, request []byte) (response []byte, _ error) {
+	var forwarded change
+	if err := json.Unmarshal(request, &forwarded); err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "decode a forwarded change: %w", err)
+	}
+	if err := c.commitChange(ctx, &forwarded); err != nil {
+		return nil, err
+	}
+	if err := c.confirmChange(ctx, &forwarded); err != nil {
+		response = []byte(err.Error())
+	}
+	return response, nil
+}
+
+func (c *Committer) commitChange(ctx context.Context, committed *change) error {
+	if committed.setsRetention() {
+		return c.retentionChanges.commitChange(ctx, committed)
+	}
+	return c.otherChanges.commitChange(ctx, committed)
+}
+
+// confirmChange does nothing for new tokens, since Store.VerifyToken looks for an unknown one in the bucket.
+func (c *Committer) confirmChange(ctx context.Context, committed *change) error {
+	if len(committed.Overrides) == 0 {
+		return nil
+	}
+	return c.config.ConfirmChanges(ctx)
+}
+
+// fenceForwardedChanges returns nil once no change that was forwarded with epoch can commit.
+func (r *Registry) fenceForwardedChanges(ctx context.Context, epoch uint64) error {
+	if r.content.Load().root.Value.ForwardingEpoch > epoch {
+		return nil
+	}
+	return r.update(ctx, func(t *transaction) error {
+		t.root.Value.ForwardingEpoch = max(t.root.Value.ForwardingEpoch, epoch+1)
+		return nil
+	})
+}
