@@ -155,7 +155,7 @@ func (c *Controller) Decide(now time.Time, r *ring.Ring, statuses []NodeStatus, 
 	replies := newReplySet(r, statuses)
 	if !c.isFullRound {
 		written := r.GetWritePlacement()
-		needsResizing := !haveEqualShardSizes(written, c.sizeShards(baselines, len(written.Partitions)))
+		needsResizing := requiresResizing(written, c.sizeShards(baselines, len(written.Partitions)))
 		if !c.haveAllAcknowledged(r, replies) || replies.hasRequirement(r) || needsResizing || c.hasDamagedRegistration(&r.State) {
 			c.stableVersion, c.lastChange = 0, now
 		}

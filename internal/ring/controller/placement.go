@@ -43,7 +43,7 @@ func (d *decision) addPlacement() {
 		partitions = current
 	}
 	placement := d.sizeShards(d.baselines, len(partitions))
-	if slices.Equal(partitions, current) && haveEqualShardSizes(placement, newest) {
+	if slices.Equal(partitions, current) && !requiresResizing(newest, placement) {
 		return
 	}
 	// With more partitions lagging, the placement could only be abandoned.

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"maps"
 	"math"
 
 	"ringlog/internal/ring"
@@ -32,6 +31,18 @@ func (c *Controller) sizeShards(baselines Baselines, partitionCount int) *ring.P
 	return placement
 }
 
-func haveEqualShardSizes(a, b *ring.Placement) bool {
-	return a.DefaultShardSize == b.DefaultShardSize && maps.Equal(a.ShardSizes, b.ShardSizes)
+// requiresResizing reports whether the shard sizes of target justify replacing those of current. Every node decodes the whole
+// list at each change of the ring, so new small tenants keep the default size until they would lengthen the list by a tenth.
+func requiresResizing(current, target *ring.Placement) bool {
+	const listedTenantsPerDeferral = 10
+	keptCount := 0
+	for tenant, size := range target.ShardSizes {
+		if currentSize, isListed := current.ShardSizes[tenant]; size == currentSize {
+			keptCount++
+		} else if isListed || size > current.DefaultShardSize {
+			return true
+		}
+	}
+	deferredCount := len(target.ShardSizes) - keptCount
+	return target.DefaultShardSize != current.DefaultShardSize || keptCount < len(current.ShardSizes) || deferredCount*listedTenantsPerDeferral > keptCount
 }
