@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/transport"
 	"ringlog/internal/wait"
+	"ringlog/internal/write/admission"
 )
 
 // loadProbeTimeout is the time after which the transport closes a silent connection.
@@ -48,17 +49,15 @@ func (s *services) runLoadMonitor(ctx context.Context) error {
 	return s.loadMonitor.Run(ctx)
 }
 
-// isBackpressureEnabled turns on admission.Backpressure. After a burst to twice the capacity, that lets searches recover in 10 s
-// instead of over 40 s. It is off because searches also saturate the nodes, and a slow bucket also delays publication: it then
-// refuses a burst that fits, and no search gains. Turn it on once it reacts only to the CPU time that publication lacks. See
-// journal/decisions/overload-by-a-burst.md.
-const isBackpressureEnabled = false
-
-// updateBackpressure tells the distributor how far this node's replicas are behind, until ctx ends.
+// updateBackpressure tells the distributor how busy the node is, and how far its replicas are behind, until ctx ends.
 func (s *services) updateBackpressure(ctx context.Context) error {
-	for isBackpressureEnabled && s.ingester != nil && wait.Sleep(ctx, time.Second) {
-		lags, isFailing := s.ingester.GetPublicationLags()
-		s.distributor.Backpressure.Update(lags, isFailing, s.loadMonitor.GetPeerSaturation())
+	for s.ingester != nil && wait.Sleep(ctx, admission.UpdateInterval) {
+		saturation, searchShare := s.loadMonitor.GetSaturation()
+		load := admission.Load{
+			Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation(),
+			CoreCount: sched.GetCoreCount(), ReadBacklogs: s.ingester.GetLargeBacklogs,
+		}
+		s.distributor.Backpressure.Update(load)
 	}
 	return nil
 }

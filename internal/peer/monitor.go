@@ -47,7 +47,7 @@ type MonitorConfig struct {
 	Self  model.Peer
 	Table *Nodes
 	// ReadUsage and MeasureSpeed are those of package sched.
-	ReadUsage    func() (busyTime, queueDelay time.Duration)
+	ReadUsage    func() (busyTime, searchTime, queueDelay time.Duration)
 	MeasureSpeed func() float64
 	// GetSyncTime is wal.Log.GetMinSyncTime, or returns 0 on a node without a WAL.
 	GetSyncTime func() time.Duration
@@ -75,8 +75,8 @@ type Monitor struct {
 	config MonitorConfig
 	// outlierCause holds nil unless the node is an outlier.
 	outlierCause atomic.Pointer[error]
-	// meanSaturation holds the bits of a float64.
-	meanSaturation atomic.Uint64
+	// meanSaturation and searchShare hold the bits of a float64.
+	meanSaturation, searchShare atomic.Uint64
 
 	// Only Run uses the remaining fields.
 	load      Load
@@ -107,6 +107,11 @@ func (m *Monitor) CheckOutlier() error {
 // IsBusy reports whether this node is busy or an outlier. It is safe for concurrent use.
 func (m *Monitor) IsBusy() bool { return m.config.Table.GetLoad(m.config.Self).IsBusy }
 
+// GetSaturation returns this node's Load.Saturation, and the part of it that searches take. It is safe for concurrent use.
+func (m *Monitor) GetSaturation() (saturation, searchShare float64) {
+	return m.config.Table.GetLoad(m.config.Self).Saturation, math.Float64frombits(m.searchShare.Load())
+}
+
 // GetPeerSaturation returns the median saturation of the other nodes. It is safe for concurrent use.
 func (m *Monitor) GetPeerSaturation() float64 { return m.summarizePeers().median.Saturation }
 
@@ -121,17 +126,19 @@ func addToAverage[Value time.Duration | float64](average, sample Value, elapsed,
 // Run publishes the node's load until ctx ends.
 func (m *Monitor) Run(ctx context.Context) error {
 	previousTime := time.Now()
-	previousBusyTime, _ := m.config.ReadUsage()
+	previousBusyTime, previousSearchTime, _ := m.config.ReadUsage()
 	var checkTime time.Time
 	m.holdEnd = previousTime.Add(warmUpTime)
 	for sequence := 0; wait.Sleep(ctx, sampleInterval); sequence++ {
-		busyTime, queueDelay := m.config.ReadUsage()
+		busyTime, searchTime, queueDelay := m.config.ReadUsage()
 		elapsed := time.Since(previousTime)
 		saturation := (busyTime - previousBusyTime).Seconds() / elapsed.Seconds()
 		m.load.Saturation = addToAverage(m.load.Saturation, saturation, elapsed, smoothingTime)
 		m.load.QueueDelay = addToAverage(m.load.QueueDelay, queueDelay, elapsed, smoothingTime)
 		m.meanSaturation.Store(math.Float64bits(addToAverage(m.GetMeanSaturation(), saturation, elapsed, meanSmoothingTime)))
-		previousTime, previousBusyTime = previousTime.Add(elapsed), busyTime
+		searchShare := (searchTime - previousSearchTime).Seconds() / elapsed.Seconds()
+		m.searchShare.Store(math.Float64bits(addToAverage(math.Float64frombits(m.searchShare.Load()), searchShare, elapsed, smoothingTime)))
+		previousTime, previousBusyTime, previousSearchTime = previousTime.Add(elapsed), busyTime, searchTime
 
 		isReady := m.config.IsReady()
 		if !isReady && !m.load.IsOutlier {

@@ -70,10 +70,10 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 	var busyTime time.Duration
 	return NewMonitor(MonitorConfig{
 		Self: c.peers[index], Table: table, Logger: slog.New(slog.DiscardHandler),
-		ReadUsage: func() (time.Duration, time.Duration) {
+		ReadUsage: func() (_, _, _ time.Duration) {
 			self, _ := c.getState(index)
 			busyTime += time.Duration(self.saturation * float64(sampleInterval))
-			return busyTime, self.queueDelay
+			return busyTime, 0, self.queueDelay
 		},
 		MeasureSpeed: func() float64 {
 			self, _ := c.getState(index)

@@ -191,7 +191,7 @@ func TestUsageCountsOnlyUrgentWork(t *testing.T) {
 		measureShares(t.Context(), scheduler, time.Second, Request{Class: Round}, Request{Class: Scan}, Request{Class: Compaction})
 		time.Sleep(time.Second)
 		measureShares(t.Context(), scheduler, time.Second, Request{Class: Round}, Request{Class: Flush}, Request{Class: Push})
-		if busyTime, _ := scheduler.ReadUsage(); (busyTime-1500*time.Millisecond).Abs() > 5*timeSlice || scheduler.urgentCount != 0 {
+		if busyTime, _, _ := scheduler.ReadUsage(); (busyTime-1500*time.Millisecond).Abs() > 5*timeSlice || scheduler.urgentCount != 0 {
 			t.Errorf("the busy time is %s, with %d urgent tasks left; expected 1.5s and none", busyTime, scheduler.urgentCount)
 		}
 	})

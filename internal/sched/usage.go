@@ -14,13 +14,15 @@ const (
 	maxRunningGap = 100 * time.Microsecond
 )
 
-// ReadUsage returns the total time for which the mean slot had urgent work, and the longer of the present queue delays of pushes
-// and searches. Work is urgent in the classes up to Search. The others fill idle slots, and say nothing about a node's capacity.
-func (s *Scheduler) ReadUsage() (busyTime, queueDelay time.Duration) {
+// ReadUsage returns the total time for which the mean slot had urgent work, the part of it in which searches ran, and the longer
+// of the present queue delays of pushes and searches.
+// Work is urgent in the classes up to Search. The others fill idle slots, and say nothing about a node's capacity.
+func (s *Scheduler) ReadUsage() (busyTime, searchTime, queueDelay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.advanceClock()
-	return s.urgentTime, max(s.classes[Push].queue.GetDelay(s.now), s.classes[Search].queue.GetDelay(s.now))
+	searchTime = s.classes[Search].slotTime / time.Duration(s.slotCount)
+	return s.urgentTime, searchTime, max(s.classes[Push].queue.GetDelay(s.now), s.classes[Search].queue.GetDelay(s.now))
 }
 
 // setUrgent says whether s holds or waits for a slot for urgent work. It requires the scheduler's mutex, and a current clock.

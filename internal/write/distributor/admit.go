@@ -3,7 +3,6 @@ package distributor
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"ringlog/internal/push"
@@ -40,6 +39,9 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 		j.state.lastUsed = time.Now()
 		burst = limiter.GetBurst()
 		err = limiter.Check()
+		if err == nil && burst.IsAboveBaseline && !d.Backpressure.AdmitPush(j.state.id, burst.BaselineMultiple) {
+			err = errBurstLimited
+		}
 	})
 	if err != nil {
 		d.countUndecoded(j, outcomeRateLimited)
@@ -97,8 +99,7 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 	if burst.IsAboveBaseline {
 		request.Priority, request.IsExcess = burst.BaselineMultiple, true
 	}
-	isShed := burst.IsAboveBaseline && rand.Float64() < d.Backpressure.GetRefusedFraction(j.state.id)
-	if isShed || !window.Acquire(ctx, request, maxWindowWait) {
+	if !window.Acquire(ctx, request, maxWindowWait) {
 		return push.Rejection{}, d.refuseOverload(j, burst)
 	}
 	var latency time.Duration

@@ -2,7 +2,6 @@ package ingester
 
 import (
 	"slices"
-	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
@@ -40,13 +39,15 @@ func (i *Ingester) GetNoticeIDs() map[model.PartitionID]model.IDSet {
 	return ids
 }
 
-// GetPublicationLags combines the results of replica.Replica.CollectPublicationLags.
-func (i *Ingester) GetPublicationLags() (lags map[string]time.Duration, isFailing bool) {
-	lags = map[string]time.Duration{}
+// GetLargeBacklogs sums the results of replica.Replica.AddLargeBacklogs. It returns nil while an upload is failing.
+func (i *Ingester) GetLargeBacklogs() map[string]int64 {
+	backlogBytes, isValid := map[string]int64{}, true
 	for _, p := range i.getPartitions() {
-		p.withLock(func() { isFailing = !p.replica.CollectPublicationLags(lags) || isFailing })
+		if p.withLock(func() { isValid = p.replica.AddLargeBacklogs(backlogBytes) }); !isValid {
+			return nil
+		}
 	}
-	return lags, isFailing
+	return backlogBytes
 }
 
 // ReportNotices calls replica.Replica.ReportNotices, if the node has a replica of partition id.
