@@ -7,6 +7,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/minio/minlz"
+
+	"ringlog/internal/block/fastlz"
 )
 
 // Codec selects how an Encoder compresses. A Decoder reads the output of every codec.
@@ -32,7 +34,9 @@ const (
 	// minCompressedBytes is the length below which compression cannot recover its own header.
 	minCompressedBytes = 64
 	// minSIMDBytes is the length from which MinLZ's SIMD blocks, which have Huffman tables, are worth their set-up.
-	minSIMDBytes    = 6 << 10
+	minSIMDBytes = 6 << 10
+	// minFastLZBytes is the length from which the larger tables of package fastlz hardly slow the decoder.
+	minFastLZBytes  = 16 << 10
 	zstdWindowBytes = 1 << 20
 	// zstdMaxRatio follows from the zstd format: a 4-byte block decodes to at most 128 KiB.
 	zstdMaxRatio = 32 << 10
@@ -84,11 +88,16 @@ const minPreallocatedBytes = 12 << 20
 // compress sets e.compressed and returns its codec ID.
 func (e *Encoder) compress(data []byte) int {
 	if e.codec != CodecZstd && len(data) <= minlz.MaxBlockSize {
-		level := minlz.LevelFastest
+		level, buffer := minlz.LevelFastest, Resize(e.compressed, minlz.MaxEncodedLen(len(data)))
+		if e.codec == CodecMinLZ && len(data) >= minFastLZBytes {
+			if e.compressed = fastlz.Encode(buffer, data); e.compressed != nil {
+				return codecIDMinLZ
+			}
+		}
 		if e.codec == CodecMinLZ && len(data) >= minSIMDBytes {
 			level = minlz.LevelFastestSIMD
 		}
-		e.compressed = mustSucceed(minlz.Encode(Resize(e.compressed, minlz.MaxEncodedLen(len(data))), data, level))
+		e.compressed = mustSucceed(minlz.Encode(buffer, data, level))
 		return codecIDMinLZ
 	}
 	encoder := zstdEncoders.Get().(*zstd.Encoder)

@@ -2,8 +2,9 @@ package frame
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
+
+	"ringlog/internal/block/huffman"
 )
 
 // A segmented plane is a canonical Huffman code in byte-aligned segments, each of which can be decoded by itself. A
@@ -24,7 +25,9 @@ func countSegments(symbolCount int) int { return (symbolCount + segmentSymbols -
 // shorter than about maxBytes.
 func appendSegmented(dst, plane []byte, maxBytes int) []byte {
 	var lengths [256]uint8
-	symbolCount, bitCount := computeCodeLengths(&lengths, plane)
+	var histogram huffman.Histogram
+	histogram.AddBytes(plane)
+	symbolCount, bitCount := huffman.ComputeLengths(&lengths, histogram.MergeCounts()[:], maxCodeBits)
 	dst = appendCodeLengths(dst, lengths[:symbolCount])
 	segmentCount := countSegments(len(plane))
 	if len(dst)+segmentCount*3/2+bitCount/8 >= maxBytes {
@@ -75,85 +78,6 @@ func encodeSegment(dst *segmentBytes, symbols []byte, codes *[256]uint32) int {
 		bitCount += length
 	}
 	return int(bitCount+7) / 8
-}
-
-// computeCodeLengths sets the length of each byte of plane. It returns one more than the greatest byte, and the total
-// length of the codes of plane.
-func computeCodeLengths(lengths *[256]uint8, plane []byte) (symbolCount, bitCount int) {
-	var counts Histogram
-	counts.AddBytes(plane)
-	// A key is a count times 256, plus its symbol.
-	var keyBuffer, sortedBuffer [256]uint64
-	keyCount := 0
-	for symbol := range 256 {
-		count := uint64(counts.GetCount(byte(symbol)))
-		keyBuffer[uint8(keyCount)] = count<<8 | uint64(symbol)
-		keyCount += int(-count >> 63)
-	}
-	symbolCount = int(byte(keyBuffer[keyCount-1])) + 1
-	keys := sortKeys(&sortedBuffer, keyBuffer[:keyCount], len(plane))
-	var depths [2 * 256]uint8
-	// A higher minimum weight gives a flatter tree.
-	for minWeight := uint32(len(plane)>>maxCodeBits + 1); computeDepths(&depths, keys, minWeight) > maxCodeBits; {
-		minWeight += minWeight/2 + 1
-	}
-	for leaf, key := range keys {
-		lengths[byte(key)] = depths[leaf]
-		bitCount += int(key>>8) * int(depths[leaf])
-	}
-	return symbolCount, bitCount
-}
-
-// sortKeys returns keys, in dst, in the order of the first four bits of their counts. An exact order would take several
-// times as long, and hardly shorten the code.
-func sortKeys(dst *[256]uint64, keys []uint64, maxCount int) []uint64 {
-	getClass := func(count uint64) uint8 {
-		return uint8((math.Float32bits(float32(int64(count))) - math.Float32bits(1)) >> 20)
-	}
-	var offsets [256]uint16
-	for _, key := range keys {
-		offsets[getClass(key>>8)]++
-	}
-	var total uint16
-	for class, count := range offsets[:int(getClass(uint64(maxCount)))+1] {
-		offsets[class] = total
-		total += count
-	}
-	for _, key := range keys {
-		offset := &offsets[getClass(key>>8)]
-		dst[uint8(*offset)] = key
-		*offset++
-	}
-	return dst[:len(keys)]
-}
-
-// computeDepths builds the Huffman tree of the sorted keys. It sets the depth of each, and returns the greatest.
-func computeDepths(depths *[2 * 256]uint8, keys []uint64, minWeight uint32) uint8 {
-	// The inner nodes follow the leaves, and are created in ascending order of their weights.
-	var weights [2 * 256]uint32
-	var parents [2 * 256]uint16
-	for leaf, key := range keys {
-		weights[leaf] = max(uint32(key>>8), minWeight)
-	}
-	leaf, inner, root := 0, len(keys), 2*len(keys)-2
-	for parent := len(keys); parent <= root; parent++ {
-		for range 2 {
-			child := inner
-			if leaf < len(keys) && (inner == parent || weights[leaf] <= weights[inner]) {
-				child = leaf
-				leaf++
-			} else {
-				inner++
-			}
-			weights[parent] += weights[child]
-			parents[child] = uint16(parent)
-		}
-	}
-	depths[root] = 0
-	for child := root - 1; child >= 0; child-- {
-		depths[child] = depths[parents[child]] + 1
-	}
-	return slices.Max(depths[:len(keys)])
 }
 
 // findCodeStarts returns the first code of each length, padded to maxCodeBits, and whether the code is complete.

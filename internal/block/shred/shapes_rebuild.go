@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/block/huffman"
 )
 
 // childBatch is the part of a batch that one child of a shapes node supplies.
@@ -57,7 +58,7 @@ func (n *shapesNode) findFewRanks(r *Reader, indexes []uint32) (shapeIndexes, ra
 	if all == nil || len(n.shapes) > 256 {
 		return nil, nil
 	}
-	var counts frame.Histogram
+	var counts huffman.Histogram
 	shapeIndexes, ranks = r.batchIndexes.Allocate(len(indexes)), r.batchIndexes.Allocate(len(indexes))
 	previous, total := uint32(0), 0
 	for position, index := range indexes {

@@ -1,4 +1,4 @@
-package frame
+package huffman
 
 // Histogram counts bytes. Its four tables keep a run of one byte from waiting for its own counter.
 type Histogram [4][256]uint32
@@ -23,4 +23,13 @@ func (h *Histogram) AddBytes(data []byte) {
 // GetCount returns how often value has been added.
 func (h *Histogram) GetCount(value byte) uint32 {
 	return h[0][value] + h[1][value] + h[2][value] + h[3][value]
+}
+
+// MergeCounts moves all counts to the first table, and returns that.
+func (h *Histogram) MergeCounts() *[256]uint32 {
+	for value := range h[0] {
+		h[0][value] = h.GetCount(byte(value))
+	}
+	clear(h[1:])
+	return &h[0]
 }
