@@ -43,7 +43,8 @@ A pending fence of two tenants covered all, which rewrites every manifest. Group
 | Also `7d` or `90d`, without `--confirm`, six nodes | 20 and 22 s | 1.3 and 1.6 s |
 
 A shorter retention takes one search for each tenant, and a longer one a read of its manifest. Nodes decode a bulk change whole, which delayed
-other tenants' pushes once, by 0.3 to 0.7 s. With `--memory-limit 256MiB`, one node peaked at 273 MiB, and pushes took up to 2 s.
+other tenants' pushes once, by 0.2 to 0.7 s. With `--memory-limit 256MiB` that was 1.3 s, and a node peaked at 215 MiB (2.1 s and 273 MiB
+before small tenants shared a ring change).
 
 ## Query limits
 
