@@ -90,6 +90,13 @@ func (s *Scanner) ScanBlocks(refs []Ref, fetch FetchFunc, visit func(*Rows) erro
 	s.prefilter.prepare(&s.options)
 	prediction := framePrediction{frames: s.visitFrames}
 	for start := 0; start < len(refs); {
+		if s.excludeBySketch(refs[start]) {
+			start++
+			if err := s.checkpoints.AddWork(sketchWork); err != nil {
+				return err
+			}
+			continue
+		}
 		if source.findLocalFrames(s.options.FindLocal, start) {
 			if err := s.scanLocalBlock(source, start, visit); err != nil {
 				return source.wrapCorruption(start, err)
@@ -126,6 +133,9 @@ func (s *Scanner) scanLocalBlock(source *batchSource, index int, visit func(*Row
 	block := s.newRows(source, index)
 	s.prefilter.matches = s.prefilter.matches[:0]
 	result, err := s.prefilterBlock(block)
+	if result.isExcluded {
+		err = s.offerSketch(source.blocks[index].Object, block)
+	}
 	if err != nil || result.isExcluded {
 		block.release()
 		return err

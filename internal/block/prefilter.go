@@ -170,10 +170,14 @@ func (s *Scanner) prefilterBlock(block *Rows) (result prefilterResult, err error
 		result.matches = p.matches[len(p.matches)-len(s.keep):]
 	} else if err == nil {
 		result.isExcluded = true
-		s.stats.LinesProcessed += block.info.EntryCount
-		s.stats.BytesProcessed += block.info.RawBytes
+		s.countExcludedBlock(block.info)
 	}
 	return result, block.explainError(err)
+}
+
+func (s *Scanner) countExcludedBlock(info *Info) {
+	s.stats.LinesProcessed += info.EntryCount
+	s.stats.BytesProcessed += info.RawBytes
 }
 
 // prefilterLines clears s.keep for the rows that fail the line filter, and reports whether a row remains.

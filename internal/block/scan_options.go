@@ -50,7 +50,8 @@ type ScanOptions struct {
 	Checkpoint func() error
 	// FindLocal, if not nil, lets Scanner.ScanBlocks read one field by page, in under a tenth of a block's bytes.
 	FindLocal FindLocalFunc
-	// LineCache, if not nil, serves Scanner.ScanBlocks.
+	// LineCache and Sketches, if not nil, serve Scanner.ScanBlocks.
+	Sketches  SketchCache
 	LineCache LineCache
 	// MaxKeyBytes, if positive, is the limit on Iterator.GetKeyBytes in a Merge of more than MinMergeSources sources.
 	MaxKeyBytes int64

@@ -29,7 +29,8 @@ func readEverything(reader *Reader, source Source, rowCount int, requirement tex
 			}
 		}
 	}
-	return errors.Join(rowsErr, filterErr, shapesErr, column.AppendAll(new(Strings)))
+	_, sketchErr := column.BuildSketch()
+	return errors.Join(rowsErr, filterErr, shapesErr, sketchErr, column.AppendAll(new(Strings)))
 }
 
 // FuzzCorruptBlock changes bytes of valid blocks, those of the directory before its compression.

@@ -81,6 +81,8 @@ type readerMemory struct {
 	publicShapes    frame.Arena[[]uint32]
 	spans           frame.Arena[Span]
 	columns         frame.ColumnReader
+	sketchValues    []uint32
+	sketchFilter    []uint64
 
 	// The following fields hold the memory of one batch, or of one call.
 	batchIndexes     frame.Arena[uint32]

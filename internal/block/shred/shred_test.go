@@ -46,6 +46,7 @@ func checkSource(t testing.TB, block *testBlock, source Source, random *rand.Ran
 		}
 		block.checkFilter(t, column, drawRequirement(block, random))
 	}
+	checkSketch(t, block, column, rand.New(rand.NewPCG(uint64(len(block.lines.Data)), 0)))
 }
 
 // checkFewRows reads the first of rows in calls of growing size, so that the nodes are first decoded only in part.

@@ -39,7 +39,7 @@ func cutPrefixed(packed []byte, position int) (start, end int) {
 
 // locateGram returns the bit of a filter for the first gramBytes of text. It ignores the case of letters.
 func locateGram(text []byte, filterBytes int) (index int, mask byte) {
-	hash := (binary.LittleEndian.Uint32(text) | 0x20202020) * 0x9e3779b1
+	hash := getGram(text) * 0x9e3779b1
 	position := uint64(hash) * uint64(8*filterBytes) >> 32
 	return int(position / 8), 1 << (position % 8)
 }

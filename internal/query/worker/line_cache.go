@@ -14,7 +14,7 @@ import (
 // maxCachedSectionAge keeps a backlog, which would not fit, out of the cache.
 const maxCachedSectionAge = time.Minute
 
-type lineKey struct {
+type frameKey struct {
 	objectKey string
 	offset    int64
 }
@@ -22,7 +22,7 @@ type lineKey struct {
 // lineCache is one scan's view of the worker's cache.
 type lineCache struct {
 	// lines is nil for a block that has been searched once.
-	lines       transientCache[lineKey, []byte]
+	lines       transientCache[frameKey, []byte]
 	isCacheable map[string]bool
 }
 
@@ -43,7 +43,7 @@ func (t *Task) newLineCache(hasLineFilter bool) block.LineCache {
 }
 
 func (c lineCache) GetLines(objectKey string, offset int64) []byte {
-	lines, _ := c.lines.getValue(lineKey{objectKey, offset})
+	lines, _ := c.lines.getValue(frameKey{objectKey, offset})
 	return lines
 }
 
@@ -51,7 +51,7 @@ func (c lineCache) RecordMiss(objectKey string, offset int64) (needsLines bool) 
 	if !c.isCacheable[objectKey] {
 		return false
 	}
-	_, wasSearched := c.lines.getValue(lineKey{objectKey, offset})
+	_, wasSearched := c.lines.getValue(frameKey{objectKey, offset})
 	if !wasSearched {
 		c.SetLines(objectKey, offset, nil)
 	}
@@ -59,5 +59,5 @@ func (c lineCache) RecordMiss(objectKey string, offset int64) (needsLines bool) 
 }
 
 func (c lineCache) SetLines(objectKey string, offset int64, lines []byte) {
-	c.lines.setValue(lineKey{objectKey, offset}, lines, int64(len(objectKey)+cap(lines)))
+	c.lines.setValue(frameKey{objectKey, offset}, lines, int64(len(objectKey)+cap(lines)))
 }

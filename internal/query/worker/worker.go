@@ -48,11 +48,12 @@ type Config struct {
 
 // Worker holds what the tasks of one node share.
 type Worker struct {
-	config  Config
-	bucket  *bucketReader
-	indexes *memory.Cache[indexKey, *block.Index]
-	lines   transientCache[lineKey, []byte]
-	records transientCache[recordKey, *block.SharedRecord]
+	config   Config
+	bucket   *bucketReader
+	indexes  *memory.Cache[indexKey, *block.Index]
+	lines    transientCache[frameKey, []byte]
+	sketches sketchCache
+	records  transientCache[recordKey, *block.SharedRecord]
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
@@ -64,7 +65,8 @@ func New(config Config) *Worker {
 	}
 	return &Worker{
 		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
-		lines:          newTransientCache[lineKey, []byte](config.Memory),
+		lines:          newTransientCache[frameKey, []byte](config.Memory),
+		sketches:       sketchCache{memory.NewCache[frameKey, *sketchEntry](config.Memory)},
 		records:        newTransientCache[recordKey, *block.SharedRecord](config.Memory),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
