@@ -163,7 +163,7 @@ func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, conten
 	}
 	key := reference.ID.formatKey(tenant, pageSuffix)
 	if s.IsRecent(reference.TimeRange.Max) {
-		s.peers.StoreCopy(ctx, Copy{Tenant: tenant, Key: key, Data: data})
+		s.peers.StartCopy(ctx, Copy{Tenant: tenant, Key: key, Data: data})
 	}
 	return reference, s.bucket.Put(ctx, key, data)
 }

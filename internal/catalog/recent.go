@@ -23,6 +23,8 @@ type Peers interface {
 	PrefetchObjects(ctx context.Context, objects []Object)
 	// StoreCopy returns whether CompareRoots has found a conflict on any node.
 	StoreCopy(ctx context.Context, stored Copy) (hasConflict bool)
+	// StartCopy is StoreCopy without a wait, which between the read and the write of a root would make conflicts more likely.
+	StartCopy(ctx context.Context, stored Copy)
 	// ReadCopy passes the Data of copies to accept, one at a time, until that returns nil.
 	ReadCopy(ctx context.Context, tenant, key string, accept func(data []byte) error) error
 	SendReceipts(ctx context.Context, receipts []model.CommitReceipt)

@@ -32,18 +32,26 @@ func (p recentPeers) listHolders(tenant string) []ring.Node {
 
 func (p recentPeers) StoreCopy(_ context.Context, stored catalog.Copy) (hasAnyConflict bool) {
 	for _, holder := range p.listHolders(stored.Tenant) {
-		hasConflict, _ := awaitNode(p.world, controlMessage, holder.GetPeer(), func(n *node) bool {
-			isNewer, hasConflict := stored.CompareRoots(n.manifestCopies[stored.Key])
-			if isNewer {
-				n.manifestCopies[stored.Key] = stored.Data
-			} else if hasConflict {
-				delete(n.manifestCopies, stored.Key)
-			}
-			return hasConflict
-		})
+		hasConflict, _ := awaitNode(p.world, controlMessage, holder.GetPeer(), func(n *node) bool { return n.storeCopy(stored) })
 		hasAnyConflict = hasAnyConflict || hasConflict
 	}
 	return hasAnyConflict
+}
+
+func (p recentPeers) StartCopy(_ context.Context, stored catalog.Copy) {
+	for _, holder := range p.listHolders(stored.Tenant) {
+		p.world.sendToNode(controlMessage, p.process, holder.GetPeer(), func(n *node) { n.storeCopy(stored) })
+	}
+}
+
+func (n *node) storeCopy(stored catalog.Copy) (hasConflict bool) {
+	isNewer, hasConflict := stored.CompareRoots(n.manifestCopies[stored.Key])
+	if isNewer {
+		n.manifestCopies[stored.Key] = stored.Data
+	} else if hasConflict {
+		delete(n.manifestCopies, stored.Key)
+	}
+	return hasConflict
 }
 
 func (p recentPeers) ReadCopy(_ context.Context, tenant, key string, accept func([]byte) error) error {

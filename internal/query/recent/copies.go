@@ -34,11 +34,18 @@ func (s *Service) listCopyHolders(tenant string) (holders []model.Peer) {
 
 // StoreCopy implements catalog.Peers.
 func (s *Service) StoreCopy(ctx context.Context, stored catalog.Copy) (hasConflict bool) {
+	return s.sendCopy(ctx, stored, replyTimeout)
+}
+
+// StartCopy implements catalog.Peers.
+func (s *Service) StartCopy(ctx context.Context, stored catalog.Copy) { s.sendCopy(ctx, stored, 0) }
+
+func (s *Service) sendCopy(ctx context.Context, stored catalog.Copy, timeout time.Duration) (hasConflict bool) {
 	requests := map[model.Peer]catalog.Copy{}
 	for _, holder := range s.listCopyHolders(stored.Tenant) {
 		requests[holder] = stored
 	}
-	return slices.Contains(callNodes[bool](ctx, s, transport.MethodStoreCopy, requests, replyTimeout), true)
+	return slices.Contains(callNodes[bool](ctx, s, transport.MethodStoreCopy, requests, timeout), true)
 }
 
 // ReadCopy implements catalog.Peers.

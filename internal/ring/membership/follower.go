@@ -59,7 +59,7 @@ func (f *follower) run(ctx context.Context) {
 // checkLease reads the lease, and reports whether this node has acquired it.
 func (f *follower) checkLease(ctx context.Context) bool {
 	f.nextLeaseCheck = time.Now().Add(controller.LeaseCheckInterval)
-	bucketContext, cancel := context.WithTimeout(ctx, bucketTimeout)
+	bucketContext, cancel := context.WithTimeout(ctx, f.getBucketTimeout())
 	defer cancel()
 	lease, err := ring.ReadLease(bucketContext, f.config.Bucket)
 	f.leaseFormatFault.observeRead(err)

@@ -225,10 +225,19 @@ func (s *Service) HasJoined() bool {
 	return found && node.RPCAddress == s.config.Node.RPCAddress && node.IsServing()
 }
 
+// getBucketTimeout allows more time until there is a ring, because the proof that an object is missing takes several requests in sequence.
+func (s *Service) getBucketTimeout() time.Duration {
+	const startFactor = 6
+	if s.Current() == nil {
+		return startFactor * bucketTimeout
+	}
+	return bucketTimeout
+}
+
 // Refresh reads the ring from the bucket. It succeeds if there is no ring yet. It returns document.ErrDamaged, and keeps
 // the current ring, if the bucket lacks a version that is known to have existed.
 func (s *Service) Refresh(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.getBucketTimeout())
 	defer cancel()
 	lowerBounds := s.getLowerBounds()
 	stored, err := ring.Read(ctx, s.config.Bucket, *s.stored.Load())

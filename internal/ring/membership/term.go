@@ -152,7 +152,7 @@ func (t *term) runRound(ctx context.Context) error {
 	}
 
 	// With its version marker, a write takes three requests in sequence.
-	bucketContext, cancel := context.WithTimeout(ctx, 2*bucketTimeout)
+	bucketContext, cancel := context.WithTimeout(ctx, 2*s.getBucketTimeout())
 	defer cancel()
 	// A failed write may have applied, and a loss is better reported twice than never.
 	s.reportRetiredLostPartitions(stored.Ring, next)
@@ -173,7 +173,7 @@ func (s *Service) checkNewPartitions(ctx context.Context, current, next *ring.Ri
 	if s.config.CheckNotMoved == nil || current != nil && current.NextPartitionID == next.NextPartitionID {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.getBucketTimeout())
 	defer cancel()
 	return s.config.CheckNotMoved(ctx, s.config.Bucket)
 }
