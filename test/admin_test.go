@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,6 +88,20 @@ func TestAdminShowsTheRingAndFlushesWithoutOneNode(t *testing.T) {
 	requireEqual(t, 10, cluster.verifyBucket(t).DistinctEntries)
 	cluster.runAdmin(t, "remove-node", "node-1").requireExit(1, "the cluster needs 3")
 	cluster.runAdmin(t, "remove-node", "node-9").requireExit(1, `no node "node-9"`)
+}
+
+func TestFlushFailsIfTwoNodesStopAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime, "line"))
+	waitUntil(t, "no replica can answer alone", func() bool {
+		return !slices.ContainsFunc(cluster.getRing(t).Partitions, func(partition membership.PartitionStatus) bool {
+			return partition.InSync != [3]bool{}
+		})
+	})
+	// A node that sees the other's crash can exclude it with the survivor, which may then confirm a flush alone.
+	requireNoError(t, cluster.Nodes[1].Signal(syscall.SIGSTOP))
+	cluster.Nodes[2].Kill()
 	cluster.Nodes[1].Kill()
 	cluster.runAdmin(t, "flush").requireExit(1, "no quorum")
 }
