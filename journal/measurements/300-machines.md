@@ -5,3 +5,31 @@ cut and heal, and how many connections does each hold? On one machine, 300 nodes
 
 **Cluster.** 282 nodes in three zones with `--memory-limit 2GiB`, eight one-core stores with 20 ms of latency, and three generators of 4 cores.
 The command was rehearsed on one machine with 30 nodes.
+
+```sh
+scripts/bench-machine ROLE INDEX ... --fault kill:30@180+9999 --fault kill:61@200+15 --fault kill:92@220+15 \
+    --serve-arg --memory-limit=2GiB -- --workload test-scale --seed 304 --tenants 9000 --rate 40000 --duration 450s --burst 10 \
+    --noise-start 30s --heavy-queries 2 --faulty-nodes 30,61,$(seq -s, 2 3 281) --follow-ready --verify-totals \
+    --verify-each-stage=false --skip-compaction --verify-lines 20000 --window 30s
+```
+
+In addition, one node of the burst's shard was paused from second 172 to 192, another was killed at 202, and the third zone was cut off from 347 to 387.
+The machines are virtual, and their traffic is tunneled.
+
+## Run 1: 2e460298
+
+All 33,616,320 lines of 9,000 tenants were counted exactly in 39 s, and 28,563 answers were right. No push got 429. Two heavy queries failed after their retries.
+The latencies are through the nodes without a fault. A window of 30 s has only about 20 incident searches of each kind, so their maximum is shown.
+
+| Range of the windows | Seconds 30 to 240 | 240 to 330: two nodes replaced | 330 to 450: cut and heal |
+| --- | --- | --- | --- |
+| Push p99, bursting and quiet tenants | 54 to 112 ms | 67 to 90 ms | 76 to 177 ms; **812 ms** in the last window |
+| Common text, p50; maximum | 137 to 211; 658 ms | 145 to 170; 780 ms | 180 to 263 ms; **2.9 s** |
+| Histogram, p50; maximum | 157 to 268; 895 ms | 258 to 327 ms; **1.3 s** | 0.6 to 1.5 s; **5.1 s** |
+| Quiet tenants' searches, p50 | 52 to 88 ms | **340 to 354 ms** | **375 to 391 ms** |
+
+- **Small tenants' searches became four times slower with the replacements**, as at 0d9a875, without more bucket requests.
+  The first ring change took 4 s. The second kept two placements for five minutes.
+- A node had 159 RPC connections at second 150, and 282 after the heal.
+- The bursting tenant's shard had 26 nodes, whose busiest used 2.4 times their mean CPU time. The whole cluster used 16 to 28 of its 282 cores.
+- 99% of the lines went through level 0, and the bucket returned 2.4 times the bytes that were written.
