@@ -6,6 +6,8 @@ import (
 	"iter"
 
 	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/parallel"
 )
 
 // Sharded spreads objects over one or more buckets by the hash of the key. The number and order of the shards must
@@ -65,7 +67,13 @@ func (s *Sharded) List(ctx context.Context, prefix string, visit func(ObjectInfo
 		next, stop := iter.Pull2(s.iterateShard(ctx, shard, prefix))
 		defer stop()
 		cursors[i].next = next
-		cursors[i].info, cursors[i].err, cursors[i].isValid = next()
+	}
+	// Most listings have one page on each shard, and so take one round trip.
+	if err := (parallel.Runner{}).RunTasks(len(cursors), len(cursors), func(i int) error {
+		cursors[i].info, cursors[i].err, cursors[i].isValid = cursors[i].next()
+		return nil
+	}); err != nil {
+		return err
 	}
 	for {
 		var smallest *cursor

@@ -41,6 +41,7 @@ Single runs on a shared, busy machine. No run had a wrong answer. Later runs inc
 | After | 6 / 6 to 11 ms | 73 ms | 1.0 |
 
 The tenants of the replaced partitions, about a quarter on 30 nodes, still read their manifest once a minute on each coordinator, until the replacement has left the range.
+On 282 machines without this change, that read added 270 ms, because the proof that a tenant has no manifest listed eight endpoints one after another. They are now listed concurrently.
 
 ## What failed
 
