@@ -29,7 +29,7 @@ shared machine. Eight searches a second were offered. **No version meets that sc
 - **Demotion after 2 s instead of 0.5 s** was a wrong guess, and was dropped. Searches still took 19 s at the median in the second 10 s of the burst. Probably
   each then reads over a gigabyte of records, with a third of three cores for all of them. Cheaper scans of records, or one pass for concurrent searches, would help.
 
-## Why backpressure is off
+## Why the first backpressure was turned off
 
 An independent test found that its two signals do not show that a burst exceeds the capacity. Searches, also another tenant's, saturate the nodes,
 and a slow bucket raises the age of unpublished data without a failed upload. The load was 14,500 lines/s with a 10x burst on three nodes of half
@@ -44,4 +44,37 @@ a core, eight heavy queries of another tenant, and a bucket that took 1.5 s. Dat
 
 The run without it had a [false outlier](placement-by-load.md#false-outliers) in the 10 s with its refusals. Backpressure broke P4, and no search gained.
 Even in a real overload it cost a third of the accepted lines, which agents drop in the end, whereas a search can be repeated. It is therefore
-behind `isBackpressureEnabled`. A better signal might be the time for which flushes and rounds wait for a CPU slot; that was not tried.
+behind `isBackpressureEnabled`.
+
+## A second signal, also off
+
+A limit now starts when writes alone take 65% of a saturated node, its peers are full too, and a large tenant's unpublished bytes have doubled since
+that began. A catch-up never doubles them, a slow bucket leaves the cores idle, and searches are subtracted. The limit then follows the saturation.
+
+These are single runs with all nodes on two shared cores, on a machine with a load average of 10 to 110. The overloads had three nodes and a burst of 90 s;
+the others had six nodes, 8,500 lines/s and 90 to 150 s. The capacity of about 24,000 lines/s is estimated from the runs. Every answer was right.
+
+| Scenario | Lines/s in each 30 s | Searches/s, of 8 | p99 of refusals | Others' targets | Searches after the burst |
+| --- | --- | --- | --- | --- | --- |
+| 1.5x (`--rate 15000`), off | 36,100, 35,100, 34,800 | 7.6, 3.6, 2.7 | 2.6 s | Searches 616 ms | Over 16 s for 40 s |
+| On | 32,200, 22,500, 25,400 | 7.7, 7.5, 8.0 | 0.8 s | Met | Under 1 s at once; p99 2 s in the next publication |
+| 3x (`--rate 14000`), on | 24,900, 22,100, 21,300 | 7.6, 8.0, 8.0 | 1.8 s | Pushes 258 ms | Under 1 s at once; 7 s later, on a very busy machine |
+
+| Scenario | Refused pushes | Searches |
+| --- | --- | --- |
+| `pause`, on, an earlier revision | 0 | p99 2 s |
+| `kill`, on | 0 | Collapsed after 100 s |
+| `long-burst`, on | **3,352** | Collapsed after 90 s |
+| `long-burst`, off | 31 | Collapsed after 120 s |
+
+The last pair keeps it off. Searches fill those two cores as their range grows, and rounds then fall behind. Two causes are likely, and neither is verified.
+Time outside the slots counts as writes, also that of searches and of other processes. And each node decides alone, so a client that retries reaches one
+without a limit: the tenant still got 8.9 times its baseline while one node's backlog was 2.3 times its bound. The limit belongs in the tenant's shared `State`.
+
+What failed on the way:
+
+- **The age of the backlog, doubled.** It is 15 to 30 s on a half idle cluster, so the limit began 30 s into the burst. Bytes took 15 s.
+- **Ending a limit at 10 times the baseline.** The next one then tolerated twice the backlog.
+- **A wait of 0.75 s for excess pushes on saturated nodes.** With it, refusals had a p99 of 0.2 to 0.6 s. It was dropped because it would also refuse in a catch-up.
+
+The tenant used level 0 in all overloads, and rounds mostly had under a fifth of the slots, even beside idle time and a backlog of 700 MiB. That bounds the goodput.
