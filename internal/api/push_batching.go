@@ -20,7 +20,8 @@ func (s *server) handlePush(pattern string, parseHeaders headerParser, serve ten
 	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
 		tenantID, isKnown := s.Access.predictTenant(request, tenant.ScopeWrite)
 		format, encoding, err := parseHeaders(request.Header.Get("Content-Type"), request.Header.Get("Content-Encoding"))
-		if !isKnown || err != nil {
+		address := request.Header.Get("X-Forwarded-For")
+		if !isKnown || err != nil || address != "" && s.Distributor.RegisterProxiedPush(address) {
 			return authorizeAndServe(writer, request)
 		}
 		// A held request counts toward its tenant's limit (I12), and its unread HTTP/2 body not toward the size of a head.

@@ -10,19 +10,19 @@ import (
 const BatchInterval = 60 * time.Millisecond
 
 // MaxReactionTime is how long after the release of one push the next can arrive, and count as a reaction to its reply.
-// Holding costs a slower client at most half of its throughput.
 const MaxReactionTime = BatchInterval * 2 / 3
 
 // Batching says whether a push was held until the end of a BatchInterval. Its records may then wait briefly for others, with
 // which they share a socket write and a sync.
 type Batching uint8
 
-// BatchedEarly means that the push arrived in the first MaxReactionTime of its interval.
-const (
-	NotBatched Batching = iota
-	BatchedLate
-	BatchedEarly
-)
+// NotBatched is the Batching of a push that was not held.
+const NotBatched Batching = 0
+
+// NewBatching returns the Batching of a held push that arrived elapsed after the start of its interval.
+func NewBatching(elapsed time.Duration) Batching { return Batching(1 + elapsed/time.Millisecond) }
+
+func (b Batching) getElapsed() time.Duration { return time.Duration(b-1) * time.Millisecond }
 
 const (
 	// minEarlyBatches consecutive batches with only early pushes of a tenant show that its clients wait. Independent pushes
@@ -54,6 +54,8 @@ type recordSequence struct {
 	earlyBatchCount                             int
 	// waitingRecordCount is 0 unless the clients seem to wait. It counts the records since then.
 	waitingRecordCount int
+	pauses             PauseTracker
+	hasConstantPauses  bool
 }
 
 // ObserveRecord registers a record that arrives at now, and reports whether the pushes of tenant must not be held.
@@ -65,7 +67,7 @@ func (w *WaitingTenants) ObserveRecord(now time.Time, tenant string, batching Ba
 	}
 	sequence := w.current[tenant]
 	if sequence == nil {
-		if sequence = w.previous[tenant]; sequence == nil && batching != BatchedEarly {
+		if sequence = w.previous[tenant]; sequence == nil && batching == NotBatched {
 			return false
 		} else if sequence == nil {
 			sequence = new(recordSequence)
@@ -73,16 +75,18 @@ func (w *WaitingTenants) ObserveRecord(now time.Time, tenant string, batching Ba
 		w.current[strings.Clone(tenant)] = sequence
 	}
 	sequence.addRecord(now, batching)
-	return sequence.waitingRecordCount > 0 || now.Before(sequence.confirmationExpiry)
+	return sequence.waitingRecordCount > 0 || sequence.hasConstantPauses || now.Before(sequence.confirmationExpiry)
 }
 
 func (s *recordSequence) addRecord(now time.Time, batching Batching) {
-	maxGap := MaxReactionTime
+	maxGap, pause := MaxReactionTime, now.Sub(s.lastTime)
 	if batching != NotBatched {
 		// Each writer holds one more push, whose response tells it the result.
 		maxGap += BatchInterval
+		pause -= BatchInterval - batching.getElapsed()
 		s.addBatchedRecord(now, batching)
 	}
+	s.hasConstantPauses = s.pauses.AddPause(pause)
 	if now.Sub(s.lastTime) > maxGap {
 		s.waitingRecordCount = 0
 	}
@@ -98,7 +102,7 @@ func (s *recordSequence) addRecord(now time.Time, batching Batching) {
 
 func (s *recordSequence) addBatchedRecord(now time.Time, batching Batching) {
 	switch intervalCount := now.Sub(s.lastBatchTime).Round(BatchInterval) / BatchInterval; {
-	case batching == BatchedLate:
+	case batching.getElapsed() >= MaxReactionTime:
 		s.earlyBatchCount = 0
 	case intervalCount == 1:
 		s.earlyBatchCount++

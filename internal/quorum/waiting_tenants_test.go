@@ -19,9 +19,9 @@ func TestResponseShowsConsecutiveEarlyBatches(t *testing.T) {
 		}
 		const lateIndex = minEarlyBatches - 1
 		for index := range 3 * minEarlyBatches {
-			record, machine := Record{Tenant: "acme", Batching: BatchedEarly}, newAppendQuorum(new(ring.Partition))
+			record, machine := Record{Tenant: "acme", Batching: NewBatching(0)}, newAppendQuorum(new(ring.Partition))
 			if index == lateIndex {
-				record.Batching = BatchedLate
+				record.Batching = NewBatching(MaxReactionTime)
 			}
 			server.HandleAppend(encodeAppendPrefix(1, 0, model.ID{}, &record), func(response []byte, err error) { machine.addReply(Reply{0, response, err}) })
 			if expected := index >= lateIndex+minEarlyBatches; machine.isTenantWaiting != expected {

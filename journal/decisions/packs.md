@@ -1,6 +1,6 @@
 # Small tenants share packs
 
-**Status.** Built behind the hidden `--pack-interval`, which is off. The last section says what must precede turning it on.
+**Status.** On, with `--pack-interval=13h`. An explicit `--publish-interval` keeps its released meaning, so it turns packs off unless both are set.
 
 **Problem.** On `small` (30,000 tenants) the PUTs cost more than the storage. A commit takes three, however little its tenant has sent, and each
 tenant has two an hour. The target of 30,000 an hour allows a tenant 24 a day, merges and expiry included.
@@ -29,12 +29,12 @@ each packing has a block of IDs, and its unused rest enters the ledger together 
 | Backup | It publishes first. A request to publish also waits for the packs that appear meanwhile |
 | Erasure | A pack with a deleted entry is published and deleted. A packer that finds an input published after its upload discards its packs |
 | Expiry | Queries hide expired lines, but packs keep them for up to one more interval |
-| Usage | A sample publishes all packs. A tenant's own open day lags by the pack interval |
+| Usage | A sample publishes all packs. A tenant's own request adds its sections of packs, without their resends |
 | Ring change | A partition that stays commits only the tenants that leave it, and packs the others again. One that is retired commits all |
 
 ## Measurements
 
-`go test ./internal/storage/compactor -run Estimate -estimate-requests -v` runs every hundredth tenant of `small` for three virtual days, with a
+At `935cc03`, `go test ./internal/storage/compactor -run Estimate -estimate-requests -v` runs every hundredth tenant of `small` for three virtual days, with a
 retention of one, and scales the last day. It gives **209,000 PUTs an hour without packs, and 25,300 with packs of 12 hours.** That is a model: it
 gives each tenant one partition and even traffic, omits the 49 largest, and has no leases or listings of garbage collection. Tenants that move among three
 partitions would add an estimated 15,000.
@@ -60,14 +60,41 @@ for 3,000 tenants. In both runs they published the flushes of one partition, whi
 final encoding and its check, 11% on flushes, and 6.5% on publishing. That last share bounds the gain of the final encoding at publication, which would
 also leave a tenant 48 objects a day instead of one run. A forced compaction already encodes once; on `varied-long`, 30% is that encoding.
 
-## Before it is turned on
+## What preceded turning it on
 
-1. An independent fault test on real nodes: live tails across a packing, backup and `restore --salvage`, `abandon-object` and a corrupt pack, a rebuilt ledger, and a scale-down.
-2. Searches must be no slower. A tenant has no manifest for its first 12 hours, and each read of that takes two listings, which are billed like PUTs. Let its first packing create the root.
-3. `PublishFlushed` and `CompactAll` need a second pass for a packing that overlaps them. The first now fails with "is missing", although the pack is stored.
-4. `CheckLevel0` must also expect the required packs. Its listing can miss both a pack and its inputs if those are deleted without a delay.
-5. A publication of all packs of `small` is an estimated 14 GB for one replica, within a timeout of 10 minutes. Divide it by tenant range, and measure it and the memory of the notices. A packing also holds all merge memory of its node.
-6. A rebuilt ledger whose marker is lost too forgets the required packs. A restart also resets the age of packs, until adoption at twice the interval.
-7. A node without this code would release flushes without listing packs, so the switch needs a cluster version. The documents need the new ID range and the delays of expiry and usage.
+| Problem | Solution |
+| --- | --- |
+| A backup, compaction or recovery skips an object that is packed after its listing | It then publishes the packs that the ledger requires. Repeating until no ledger requires any would never end in a large cluster, so it repeats only if another node released one of those first |
+| An erasure's check and `verify` miss such a pack | They look for the required packs too |
+| All packs of `small` are an estimated 14 GB for one replica, and peers take over after 10 minutes | Ranges of tenants are committed first, 1 GiB at a time. Publishing a subset of the packs instead would commit twice the tenants at each boundary |
+| A sample of the usage cut a partition's packs into about four batches, each with a commit for every tenant | A batch may hold all of them |
+| With 12 hours, staggered down to 9, the daily sample was a third publication | 13 hours, staggered down to 12.2 |
+| A rebuilt ledger forgets its required packs; a restart resets their age | The rebuild names them in the marker; the notice has the time |
+| A failed packing left packs until their adoption | It deletes them |
+| A tail compared old pushes of a pack with a log that may lack them | It reads only the arrivals after its position |
+| Each search of a tenant without a manifest took two listings | The first packing creates the root and its marker |
+| Each new tenant took three listings | Eight or more in one publication share them. Beyond 250 keys for each, or 200,000, they list separately, so a large bucket gains nothing |
+
+`go test ./test -run MeasureRequestsOfSmall -day-length 8m -timeout 15m -v` sends one day of every 300th tenant to six real nodes, 180 times as fast, with 20 ms
+of bucket latency. One run each at `2e46029`, side by side, before recent objects were cached on disk:
+
+| | `-pack-interval 0s` | 13 hours |
+| --- | --- | --- |
+| PUTs an hour: objects and manifests, times 300 | 217,600 | 21,600 |
+| Level 0 and ledgers | 320 | 330 |
+| Lease, clock and usage counters, at their real rate | 6,300 | 6,500 |
+| **Sum** | **224,200** | **28,400** |
+| Search of 15 minutes, p50 and p99 | 55 and 82 ms | 55 and 89 ms |
+| Of 1 hour | 57 and 110 ms | 57 and 107 ms |
+| Of 12 hours | 64 and 136 ms | 59 and 117 ms |
+
+The margin is thin. The tenant of rank 150 stands for the 300 largest, and the sample never reaches the 1 GiB at which the full load publishes
+early. Listings of garbage collection, about 7,500 an hour, are not counted.
+
+## What remains
+
+- An independent fault test on real nodes: a corrupt pack and `abandon-object`, `restore --salvage`, a rebuilt ledger, and kills during a packing.
+- Packs of gigabytes were not measured, nor was the memory of their notices. A backup, a replacement and the 503 after `declare-lost` all last until those are published.
+- The upload of a pack holds all of its node's memory for publishing.
 
 To make a join cheap, a retired partition must hand its sections to its tenants' new partitions, as packs of those. That was not built.

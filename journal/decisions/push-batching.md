@@ -122,3 +122,18 @@ six nodes at 1,000. That is 2.0 times, against a target of 4. [The profile](push
 | Holding pushes of 180 KB | At 110 a second on each node, 4% fewer samples in the steady state and 13% less CPU time in all, in one run. Their p50 rose from 6.6 to 38 ms. |
 | Two processors; one | 407 and 381 millicores against 427, in one run each |
 | No forwarding if the shard has most of the nodes (`3a9f2a9`) | 879 and 956 millicores against 944 and 917 |
+
+## Clients that pause, or that a proxy names
+
+Pushes a second of one waiting client, beside 340 independent ones on three nodes. Single runs of 3 to 5 s.
+
+| Client | Before | After | Rule |
+| --- | --- | --- | --- |
+| Own connection, changing tenants, pauses of 30 ms | 17 | 29 | Six equal pauses in a row on the connection |
+| Shared connections, one tenant, pauses of 30 ms | 17 | 28 | The same on the replicas; a record now says when in its interval the push arrived |
+| Shared connections, changing tenants, with `X-Forwarded-For` | 19 | 664 | An address that has pushed in the last 500 ms |
+| The same without that header | 19 | 19 | None |
+
+**Not kept:** [control intervals](../../experiments/push-batching/control-intervals.patch), for the last row. All nodes hold nothing in two intervals of 50,
+and stop batching if more pushes arrive then. That gave the client 270 to 545 pushes a second, but once also stopped a node's batching under an open loop. With
+a bound on each trial's effect, detection took 15 s, and `small` cost 758 and 790 millicores instead of 698 and 636. In a large cluster the excess is within the noise.

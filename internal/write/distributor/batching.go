@@ -70,6 +70,7 @@ type batcher struct {
 	// concurrentInterval is the last interval with concurrent pushes, and usefulInterval the last in which holding paid.
 	concurrentInterval, usefulInterval uint64
 	arrivals                           arrivalCounter
+	proxiedClients                     [4096]proxiedClient
 	// batch is nil while no push is held.
 	batch *pushBatch
 }
@@ -95,10 +96,7 @@ func (b *batcher) begin(now time.Time, source pushSource, isSmall bool) quorum.B
 		return quorum.NotBatched
 	}
 	<-batch.released
-	if elapsed < quorum.MaxReactionTime {
-		return quorum.BatchedEarly
-	}
-	return quorum.BatchedLate
+	return quorum.NewBatching(elapsed)
 }
 
 func (b *batcher) end(source pushSource, batching quorum.Batching) {

@@ -1,6 +1,7 @@
 package distributor
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/quorum"
 )
 
@@ -128,5 +130,63 @@ func TestNewestConnectionOfAPoolLosesItsExemption(t *testing.T) {
 			}
 		}
 		t.Error("no push was held")
+	})
+}
+
+func TestClientsWithConstantPausesAreHeldOnlyAtFirst(t *testing.T) {
+	for _, pause := range []time.Duration{15 * time.Millisecond, 30 * time.Millisecond, 55 * time.Millisecond, 200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const nodeCount, pushCount = 3, 200
+			c, random := newProxiedCluster(nodeCount), rand.New(rand.NewPCG(1, 2))
+			sleepForPause := func() { time.Sleep(pause + time.Duration(random.Int64N(int64(2*time.Millisecond)))) }
+			for range pushCount {
+				c.sendPush(random.IntN(nodeCount))
+				sleepForPause()
+			}
+			var connection Connection
+			heldCount := 0
+			for range pushCount {
+				keepBatching(&c.batchers[0])
+				if simulatePush(&c.batchers[0], pushSource{new(tenantState), &connection}, true, simulatedPushTime) > 0 {
+					heldCount++
+				}
+				sleepForPause()
+			}
+			if heldCount > minReactions || c.heldCount.Load() > minReactions+nodeCount {
+				t.Errorf("pause %s: held %d pushes of changing tenants and %d behind a proxy, expected at most %d and %d",
+					pause, heldCount, c.heldCount.Load(), minReactions, minReactions+nodeCount)
+			}
+		})
+	}
+}
+
+func TestUnnamedClientOfManyTenantsBehindAProxyIsHeldOnlyAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b batcher
+		heldCount := 0
+		for range 1000 {
+			keepBatching(&b)
+			if simulatePush(&b, pushSource{tenant: new(tenantState)}, true, simulatedPushTime) > 0 {
+				heldCount++
+			}
+		}
+		knownbug.Expect(t, "Batching slows some clients behind a proxy", func() error {
+			if heldCount > minReactions {
+				return fmt.Errorf("expected at most %d held pushes, actual %d", minReactions, heldCount)
+			}
+			return nil
+		})
+	})
+}
+
+func TestProxiedClientIsExemptUntilItPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := new(Distributor)
+		checkEqual(t, false, d.RegisterProxiedPush("10.0.0.1"))
+		time.Sleep(maxConnectionGap)
+		checkEqual(t, true, d.RegisterProxiedPush("10.0.0.1"))
+		time.Sleep(time.Second)
+		checkEqual(t, false, d.RegisterProxiedPush("10.0.0.1"))
+		checkEqual(t, false, d.RegisterProxiedPush("10.0.0.2"))
 	})
 }

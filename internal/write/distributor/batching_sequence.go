@@ -1,12 +1,16 @@
 package distributor
 
-import "time"
+import (
+	"hash/maphash"
+	"time"
+
+	"ringlog/internal/quorum"
+)
 
 const (
 	// minSequentialPushes consecutive pushes of one tenant show that a connection is not in the pool of a shared proxy.
 	minSequentialPushes = 3
-	// A client that pauses for more than maxConnectionGap between its pushes loses little by a delay of batchInterval.
-	maxConnectionGap = 500 * time.Millisecond
+	maxConnectionGap    = quorum.MaxClientPause
 	// minReactions consecutive pushes, each within maxConnectionReactionTime after a batch, show a waiting client of several
 	// tenants. Independent pushes cause that once in a thousand times.
 	minReactions              = 8
@@ -26,6 +30,7 @@ type Connection struct {
 	// missingPushCount is how many of minSequentialPushes are missing since the tenant changed.
 	missingPushCount int
 	reactionCount    int
+	pauses           quorum.PauseTracker
 }
 
 // beginPush registers a push that arrives elapsed after the start of an interval, and reports whether it may be a reaction to the
@@ -42,7 +47,28 @@ func (c *Connection) beginPush(tenant *tenantState, elapsed, quietTime time.Dura
 	if c.reactionCount++; gap > maxConnectionGap || elapsed > maxConnectionReactionTime && !continuesToWait {
 		c.reactionCount = 0
 	}
-	return isNew || c.missingPushCount == 0 && gap <= maxConnectionGap || c.reactionCount >= minReactions
+	hasConstantPauses := c.pauses.AddPause(gap)
+	return isNew || hasConstantPauses || c.missingPushCount == 0 && gap <= maxConnectionGap || c.reactionCount >= minReactions
+}
+
+var proxiedClientSeed = maphash.MakeSeed()
+
+// proxiedClient is the last push of one of the clients that share an element of batcher.proxiedClients.
+type proxiedClient struct {
+	addressHash uint64
+	pushTime    time.Time
+}
+
+// RegisterProxiedPush reports whether the client that a proxy names by address has pushed recently. It may then wait for each reply,
+// so its push must not be held.
+func (d *Distributor) RegisterProxiedPush(address string) (maybeWaiting bool) {
+	current := proxiedClient{maphash.String(proxiedClientSeed, address), time.Now()}
+	d.batcher.mutex.Lock()
+	defer d.batcher.mutex.Unlock()
+	last := &d.batcher.proxiedClients[current.addressHash%uint64(len(d.batcher.proxiedClients))]
+	maybeWaiting = last.addressHash == current.addressHash && current.pushTime.Sub(last.pushTime) <= maxConnectionGap+batchInterval
+	*last = current
+	return maybeWaiting
 }
 
 // arrivalCounter measures the gaps between all pushes of a node.

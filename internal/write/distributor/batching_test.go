@@ -160,12 +160,12 @@ func TestSmallPushesAreClassifiedByTheirLikelyDecompressedSize(t *testing.T) {
 func TestReplicasLearnOfAHeldPushAndItsNodeLearnsTheirResult(t *testing.T) {
 	c := startCluster(t, 12)
 	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
-		attempt.IsTenantWaiting.Store(attempt.Batching == quorum.BatchedEarly)
+		attempt.IsTenantWaiting.Store(attempt.Batching == quorum.NewBatching(0))
 		return nil
 	}
 	c.getNonMember().forwardHedgeDelay = time.Hour
 	for _, node := range []*testNode{c.getMembers()[0], c.getNonMember()} {
-		for _, batching := range []quorum.Batching{quorum.BatchedEarly, quorum.BatchedLate, quorum.NotBatched} {
+		for _, batching := range []quorum.Batching{quorum.NewBatching(0), quorum.NewBatching(quorum.MaxReactionTime), quorum.NotBatched} {
 			body := encodeBody([]string{"line"}, "a")
 			_, err := node.Push(t.Context(), Request{
 				Tenant: testTenant, Format: push.LokiJSON, ContentLength: -1, Body: bytes.NewReader(body), Batching: batching,
@@ -173,7 +173,7 @@ func TestReplicasLearnOfAHeldPushAndItsNodeLearnsTheirResult(t *testing.T) {
 			checkEqual(t, nil, err)
 			stored := c.getStored()
 			checkEqual(t, batching, stored[len(stored)-1].Batching)
-			checkEqual(t, batching == quorum.BatchedEarly, node.getTenant(testTenant).isWaiting.Load())
+			checkEqual(t, batching == quorum.NewBatching(0), node.getTenant(testTenant).isWaiting.Load())
 		}
 	}
 }
