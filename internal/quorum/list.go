@@ -214,11 +214,16 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 
 	// holderMasks holds, for each new record, a bit for each response that lists it.
 	var holderMasks []uint8
-	firstIndex, recordIndexes := len(l.Records), map[model.ID]int{}
+	var records []ListedRecord
+	var recordIndexes map[model.ID]int
+	firstIndex := len(l.Records)
 	for responseIndex, response := range responses {
-		records, err := AppendListedRecords(make([]ListedRecord, 0, response.RecordCount), p.ID, response.RecordList)
-		if err != nil {
+		var err error
+		if records, err = AppendListedRecords(slices.Grow(records[:0], response.RecordCount), p.ID, response.RecordList); err != nil {
 			return err
+		}
+		if responseIndex == 0 {
+			recordIndexes, l.Records = make(map[model.ID]int, len(records)), slices.Grow(l.Records, len(records))
 		}
 		for _, record := range records {
 			if index, isListed := recordIndexes[record.ID]; isListed {

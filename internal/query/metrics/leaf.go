@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,6 +12,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
+	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -21,6 +23,8 @@ const (
 	// maxUnscheduledBytes is the largest input that the coordinator processes without a CPU slot. Its steps are serial, so if
 	// each waited behind a scan, that wait would bound the throughput of all workers together.
 	maxUnscheduledBytes = 16 << 10
+	// summarySpeedup is about the time of a count from the heads of an object over that from its summary.
+	summarySpeedup = 16
 )
 
 var errBaseReplaced = errors.New("an object of the base has left the manifest")
@@ -134,8 +138,12 @@ func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {
 func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, scope wire.Cell) error {
 	usesSummaries := leaf.CountsColumns()
 	hasLineFilter := leaf.NewScanOptions(scope.Keys, scope.TimeRange).LineFilter != nil
+	minBatchWeight := int64(plan.DefaultMinBatchWeight)
+	if usesSummaries && needsNoHeads(leaf, l.base) {
+		minBatchWeight *= summarySpeedup
+	}
 	return scatterScans(ctx, l.query, plan.Job[scanParameters, scanResult]{
-		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries,
+		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries, MinBatchWeight: minBatchWeight,
 		Prepare: func(indexes []int, _ int) *scanParameters {
 			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers, IsBase: true}
 			for _, index := range indexes {
@@ -153,6 +161,18 @@ func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, scope w
 			return l.mergePartial(ctx, l.total, result.Partial)
 		},
 	})
+}
+
+// needsNoHeads reports whether the summaries of base will answer leaf, whatever its steps. Each has the service and the level, and
+// those of rounds have timestamps.
+func needsNoHeads(leaf *logql.Leaf, base []plan.Source) bool {
+	names := leaf.Pipeline.GetLabelNames()
+	for _, matcher := range leaf.Pipeline.Selector() {
+		names = append(names, matcher.Name)
+	}
+	return !leaf.Pipeline.Columns().AllMetadata &&
+		!slices.ContainsFunc(names, func(name string) bool { return name != model.ServiceNameLabel && name != model.DetectedLevelLabel }) &&
+		!slices.ContainsFunc(base, func(source plan.Source) bool { return source.Section.Object.PlacementKey == 0 })
 }
 
 func (l *leafQuery) mergePartial(ctx context.Context, target mergedAggregate, encoded []byte) error {

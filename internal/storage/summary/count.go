@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
@@ -67,14 +69,16 @@ func containsName(list []byte, name string) bool {
 
 // selectGroups sets c.isSelected by the matchers on the labels that the groups keep, and reports whether it selects any.
 func (c *Counter) selectGroups(s *Summary, service int) bool {
+	for index := range c.Selector {
+		matcher := &c.Selector[index]
+		if matcher.Name == model.ServiceNameLabel && (matcher.Type == model.MatchEqual && s.serviceHashes[service] != xxh3.HashString(matcher.Value) ||
+			!matcher.Matches(getService(s.getGroupKey(service, 0)))) {
+			return false
+		}
+	}
 	c.isSelected = c.isSelected[:0]
 	for range s.groupOffsets[service+1] - s.groupOffsets[service] {
 		c.isSelected = append(c.isSelected, true)
-	}
-	for index := range c.Selector {
-		if matcher := &c.Selector[index]; matcher.Name == model.ServiceNameLabel && !matcher.Matches(getService(s.getGroupKey(service, 0))) {
-			return false
-		}
 	}
 	for _, matcher := range c.Selector {
 		if matcher.Name == model.ServiceNameLabel || containsName(s.omittedLabels.Get(service), matcher.Name) {

@@ -14,6 +14,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/block/frame"
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
@@ -41,6 +43,8 @@ type Summary struct {
 	omittedLabels, metadataNames frame.Strings
 	// Service i has the groups from groupOffsets[i] to groupOffsets[i+1], and likewise the series and the pages.
 	groupOffsets, seriesOffsets, pageOffsets []uint32
+	// serviceHashes lets a query pass over other services without a cache miss for each. It is not stored.
+	serviceHashes []uint64
 	// groupKeys holds stream keys without the omitted labels.
 	groupKeys   frame.Strings
 	seriesCodes []int64
@@ -124,6 +128,10 @@ func Parse(section model.Section, data []byte, maxBytes int64) (*Summary, error)
 	if err := decoder.End(); err != nil {
 		return nil, fmt.Errorf("summary directory: %w", err)
 	}
+	s.serviceHashes = make([]uint64, serviceCount)
+	for service := range s.serviceHashes {
+		s.serviceHashes[service] = xxh3.Hash(getService(s.getGroupKey(service, 0)))
+	}
 	return s, nil
 }
 
@@ -157,7 +165,7 @@ func (s *Summary) getSeriesCodes(service int) []int64 {
 
 // GetMemoryBytes returns the approximate size of s.
 func (s *Summary) GetMemoryBytes() int64 {
-	const structBytes, serviceBytes, pageBytes = 512, 20, 20
+	const structBytes, serviceBytes, pageBytes = 512, 28, 20
 	return int64(structBytes + s.omittedLabels.Size() + s.metadataNames.Size() + serviceBytes*s.omittedLabels.Len() +
 		s.groupKeys.Size() + 4*s.groupKeys.Len() + pageBytes*len(s.pageStarts) + 8*(len(s.seriesCodes)+len(s.counts)))
 }
