@@ -137,3 +137,6 @@ Pushes a second of one waiting client, beside 340 independent ones on three node
 **Not kept:** [control intervals](../../experiments/push-batching/control-intervals.patch), for the last row. All nodes hold nothing in two intervals of 50,
 and stop batching if more pushes arrive then. That gave the client 270 to 545 pushes a second, but once also stopped a node's batching under an open loop. With
 a bound on each trial's effect, detection took 15 s, and `small` cost 758 and 790 millicores instead of 698 and 636. In a large cluster the excess is within the noise.
+
+With the rules that were kept, `small` on three nodes at 500 pushes a second took 628 and 665 millicores, against 1,578 and 1,616 for `0d9a875`, on a busy machine. The code
+before them took 636 to 716, so the ratio of 2.5 is no gain of theirs. One closed loop of 5-line pushes took 30.8 CPU-seconds, `935cc03` 31.1 and VictoriaLogs 8.7, at a load average of 87.
