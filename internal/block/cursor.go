@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringlog/internal/model"
+	"ringlog/internal/prefetch"
 )
 
 // cursor is a position in a source.
@@ -27,6 +28,9 @@ type cursor struct {
 	timestamp int64
 	// pushKey is the key of the cursor's heap item while it is at a timestamp that several sources have.
 	pushKey pushKey
+	// isWaiting is true while the cursor is in Iterator.waiting. nextWaiting links the other cursors that it represents there.
+	isWaiting   bool
+	nextWaiting *cursor
 }
 
 // hasBlock reports whether c is at a block. After the last block of a source, it moves c to the source's successor.
@@ -79,4 +83,20 @@ func (c *cursor) startSpan() bool {
 	c.key = c.block.GetKey(c.rows.Stream)
 	c.timestamp = c.block.Timestamps[c.rows.From]
 	return true
+}
+
+// prefetchRow starts to load the columns of the current row, and the next key. A wide merge has evicted them from the CPU cache
+// since the previous stream of c.
+func (c *cursor) prefetchRow() {
+	b, row := c.block, c.rows.From
+	prefetch.LoadElement(b.Levels, row)
+	prefetch.LoadElement(b.pushIndexes, row)
+	prefetch.LoadElement(b.positions, row)
+	prefetch.LoadElement(b.occurrences, row)
+	prefetch.LoadElement(b.lines.Offsets, row)
+	prefetch.LoadElement(b.metadata.Offsets, row)
+	prefetch.LoadElement(b.Timestamps, c.rows.To)
+	if len(c.spans) > 0 {
+		prefetch.LoadBytes(b.GetKey(c.spans[0].Stream))
+	}
 }

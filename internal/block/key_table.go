@@ -126,7 +126,7 @@ func (t *keyTable) internCell(cell []byte, firstCode uint32) uint32 {
 
 func (t *keyTable) appendKey(dst []byte, stream int) []byte {
 	for index := stream; index < len(t.codes); index += t.streamCount {
-		dst = append(dst, t.cells.Get(int(t.codes[index]))...)
+		dst = t.cells.AppendTo(dst, int(t.codes[index]))
 	}
 	return dst
 }
@@ -218,15 +218,15 @@ func (t *keyTable) write(encoder *frame.Encoder) {
 func encodeCodes(stored []int64, codes []uint32) {
 	largest := codes[0]
 	for index, code := range codes[1:] {
-		switch {
-		case code == codes[index]:
-			stored[index] = codeRepeat
-		case code > largest:
-			stored[index] = codeNew
-			largest = code
-		default:
-			stored[index] = codeFirstIndex + int64(code-codes[0])
+		// These conditions are unpredictable, and compile to conditional moves.
+		storedCode := codeFirstIndex + int64(code-codes[0])
+		if code > largest {
+			storedCode = codeNew
 		}
+		if code == codes[index] {
+			storedCode = codeRepeat
+		}
+		stored[index], largest = storedCode, max(largest, code)
 	}
 }
 
@@ -235,16 +235,17 @@ func decodeCodes(codes []uint32, stored []int64, first, end uint32) bool {
 	current, largest := first, first
 	codes[0] = first
 	for index, code := range stored {
-		switch {
-		case code == codeRepeat:
-		case code == codeNew:
-			largest++
-			current = largest
-		case uint64(code-codeFirstIndex) <= uint64(largest-first):
-			current = first + uint32(code-codeFirstIndex)
-		default:
+		if uint64(code) > uint64(largest-first)+codeFirstIndex {
 			return false
 		}
+		decoded := first + uint32(code-codeFirstIndex)
+		if code == codeNew {
+			decoded = largest + 1
+		}
+		if code != codeRepeat {
+			current = decoded
+		}
+		largest = max(largest, current)
 		codes[index+1] = current
 	}
 	return largest+1 == end

@@ -4,13 +4,20 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/model"
+	"ringlog/internal/prefetch"
 )
 
 // targetRunEntries is the length at which a run ends, so that its entries stay in the CPU cache.
 const targetRunEntries = 1024
+
+// minWideMergeSources is the number of sources from which many are at the same key, and their blocks exceed the CPU cache.
+const minWideMergeSources = 32
 
 // MinMergeSources is the number of sources that a merge takes whatever their size, so that merging always progresses.
 const MinMergeSources = 2
@@ -22,8 +29,10 @@ type Iterator struct {
 	cursors []cursor
 	// active holds the cursors at the stream of run, by timestamp. waiting holds those at later streams, by key.
 	active, waiting cursorHeap
-	isStarted       bool
-	run             model.Run
+	// waitingByHash holds the last cursor that entered waiting for each hash of a key. Only a wide merge has it.
+	waitingByHash []*cursor
+	isStarted     bool
+	run           model.Run
 	// consumed holds blocks that no cursor is in, but to which run may still refer.
 	consumed     []*Rows
 	ties         []tie
@@ -139,6 +148,9 @@ func (it *Iterator) advance(writer *WriterOptions) *cursor {
 
 func (it *Iterator) start() (err error) {
 	it.waiting = make(cursorHeap, 0, len(it.cursors))
+	if len(it.cursors) >= minWideMergeSources {
+		it.waitingByHash = make([]*cursor, 2<<bits.Len(uint(len(it.cursors))))
+	}
 	for i := range it.cursors {
 		c := &it.cursors[i]
 		if err = c.openSource(c.source); err != nil {
@@ -148,7 +160,7 @@ func (it *Iterator) start() (err error) {
 			return err
 		}
 		if c.index < c.blockCount {
-			it.waiting.push(orderByKey(c))
+			it.addWaiting(c)
 		}
 	}
 	return nil
@@ -158,8 +170,28 @@ func (it *Iterator) start() (err error) {
 func (it *Iterator) startStream() {
 	it.run.Key = append(it.run.Key[:0], it.waiting[0].key...)
 	for len(it.waiting) > 0 && bytes.Equal(it.waiting[0].key, it.run.Key) {
-		it.active.push(orderByTimestamp(it.waiting.pop()))
+		for c := it.waiting.pop(); c != nil; c = c.nextWaiting {
+			c.isWaiting = false
+			if len(it.cursors) >= minWideMergeSources && c.block != nil {
+				c.prefetchRow()
+			}
+			it.active.push(orderByTimestamp(c))
+		}
 	}
+}
+
+// addWaiting adds c to the heap, or else links it to a cursor in the heap that has the same key.
+func (it *Iterator) addWaiting(c *cursor) {
+	if len(it.waitingByHash) > 0 {
+		slot := &it.waitingByHash[xxh3.Hash(c.key)&uint64(len(it.waitingByHash)-1)]
+		if first := *slot; first != nil && first.isWaiting && bytes.Equal(first.key, c.key) {
+			first.nextWaiting, c.nextWaiting = c, first.nextWaiting
+			return
+		}
+		*slot = c
+	}
+	c.isWaiting, c.nextWaiting = true, nil
+	it.waiting.push(orderByKey(c))
 }
 
 // seekBlock positions c at the start of its current block, or of the first later one that may have a selected row.
@@ -216,7 +248,7 @@ func (it *Iterator) requeueTop() error {
 	case order == 0:
 		it.active.replaceTop(orderByTimestamp(c))
 	case order > 0:
-		it.waiting.push(orderByKey(it.active.pop()))
+		it.addWaiting(it.active.pop())
 	default:
 		return fmt.Errorf("%w: the keys of %s are out of order", ErrCorrupt, c.source.describeBlock(c.index))
 	}
@@ -269,7 +301,13 @@ func (it *Iterator) emitRows(c *cursor) error {
 			to++
 		}
 	}
-	c.block.fillEntries(it.growRun(int(to-from)), from, parts)
+	entries := it.growRun(int(to - from))
+	c.block.fillEntries(entries, from, parts)
+	if len(it.cursors) >= minWideMergeSources {
+		const prefetchedBytes = 512
+		prefetch.LoadBytes(entries[0].Line[:min(len(entries[0].Line), prefetchedBytes)])
+		prefetch.LoadBytes(entries[0].Metadata[:min(len(entries[0].Metadata), prefetchedBytes)])
+	}
 	return it.skipRows(c, to)
 }
 

@@ -55,7 +55,7 @@ type matcher struct {
 }
 
 func (m *matcher) resetTable(dataBytes int) {
-	tableBits := min(bits.Len(uint(dataBytes/2)|1), maxTableBits)
+	tableBits := min(bits.Len(uint(dataBytes/4)|1), maxTableBits)
 	clear(m.table[:1<<tableBits])
 	m.hashShift = 64 - tableBits
 	m.batchStart, m.resumeStart, m.maxEnd = 0, 0, 0

@@ -29,3 +29,17 @@ func Fill[Value any](values []Value, value Value) {
 		copy(values[count:], values[:count])
 	}
 }
+
+// AppendShort is append. For a short value it copies a fixed length, which avoids a call and its branches, and thus may
+// overwrite spare capacity of dst.
+func AppendShort(dst, value []byte) []byte {
+	const copyBytes = 32
+	if length := len(dst); len(value) <= copyBytes && cap(value) >= copyBytes && cap(dst)-length >= copyBytes {
+		// The compiler copies a larger array through the stack.
+		source, target := (*[copyBytes]byte)(value[:copyBytes]), (*[copyBytes]byte)(dst[length:length+copyBytes])
+		*(*[16]byte)(target[:]) = [16]byte(source[:])
+		*(*[16]byte)(target[16:]) = [16]byte(source[16:])
+		return dst[:length+len(value)]
+	}
+	return append(dst, value...)
+}

@@ -27,6 +27,15 @@ func (s *Strings) Get(index int) []byte {
 	return s.data[start:end:end]
 }
 
+// AppendTo appends the string at index to dst, as AppendShort does.
+func (s *Strings) AppendTo(dst []byte, index int) []byte {
+	start := uint32(0)
+	if index > 0 {
+		start = s.ends[index-1]
+	}
+	return AppendShort(dst, s.data[start:s.ends[index]])
+}
+
 // Append adds a copy of value.
 func (s *Strings) Append(value []byte) {
 	s.data = append(s.data, value...)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred/lexer"
 )
 
@@ -70,7 +71,7 @@ func (n *idNode) rebuildStrings(r *Reader, selected selection) batch {
 	packed := r.batchData.Allocate(count*size + paddingBytes)[:0]
 	for _, index := range selected.indexes {
 		packed = binary.LittleEndian.AppendUint32(packed, binary.LittleEndian.Uint32(n.prefixes[int(index)*idPrefixBytes:]))
-		packed = appendBytes(packed, n.suffixes[int(index)*n.suffixBytes:][:n.suffixBytes])
+		packed = frame.AppendShort(packed, n.suffixes[int(index)*n.suffixBytes:][:n.suffixBytes])
 	}
 	alphabet := &lowercaseHex
 	if n.flags&flagUppercase != 0 {

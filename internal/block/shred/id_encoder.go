@@ -79,7 +79,7 @@ func collectDigits(dst, data []byte, values []Span, flags int) bool {
 			suffixes = suffixes[uuidDigits-8:]
 			continue
 		}
-		suffixes = suffixes[len(appendBytes(suffix[:0], text[8:length])):]
+		suffixes = suffixes[len(frame.AppendShort(suffix[:0], text[8:length])):]
 	}
 	return true
 }

@@ -1,6 +1,10 @@
 package shred
 
-import "slices"
+import (
+	"slices"
+
+	"ringlog/internal/block/frame"
+)
 
 // Strings are rebuilt in batches, one node at a time. A node translates the indexes of the requested strings into
 // those of its children, asks each child once, and concatenates the results. Each loop thus does one thing for many
@@ -48,7 +52,7 @@ func concatenatePartsPortable(data []byte, position int, spans []Span, parts []p
 		start := position
 		for partIndex := range parts {
 			current := &parts[partIndex]
-			position = len(appendBytes(appendBytes(data[:position], current.literal), current.values.getString(index)))
+			position = len(frame.AppendShort(frame.AppendShort(data[:position], current.literal), current.values.getString(index)))
 		}
 		spans[index] = Span{Start: uint32(start), Length: uint32(position - start)}
 	}
@@ -121,18 +125,23 @@ func listIndexes[Index uint16 | uint32](indexes []Index) []Index {
 
 // appendStrings appends the strings of source that are selected, and are distinct, to dst.
 func (r *Reader) appendStrings(dst *Strings, source node, selected selection) {
+	r.rebuildBatches(source, selected, func(values batch, size int) { dst.appendParts([]part{{noBytes, values}}, size) })
+}
+
+// rebuildBatches passes the selected strings of source, which are distinct, to visit, with the total length of each batch.
+func (r *Reader) rebuildBatches(source node, selected selection, visit func(values batch, size int)) {
 	batchLength := batchBytes*r.rowCount/(r.totalBytes+r.rowCount+1) + 1
-	limit := len(dst.Data) + r.totalBytes
+	remainingBytes := r.totalBytes
 	for start := 0; start < len(selected.indexes) && r.err == nil; start += batchLength {
 		end := min(start+batchLength, len(selected.indexes))
 		r.beginBatch()
 		result := source.rebuildStrings(r, selection{selected.indexes[start:end], selected.rows[start:end]})
 		size := result.countBytes()
-		if len(dst.Data)+size > limit {
+		if remainingBytes -= size; remainingBytes < 0 {
 			r.failf("values exceed the %d bytes of their block", r.totalBytes)
 		}
 		if r.addWork(size) {
-			dst.appendParts([]part{{noBytes, result}}, size)
+			visit(result, size)
 		}
 	}
 }

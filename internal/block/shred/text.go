@@ -3,6 +3,8 @@ package shred
 import (
 	"cmp"
 	"encoding/binary"
+
+	"ringlog/internal/block/frame"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 
 // appendPrefixed appends the length and the bytes of value. A sequence of those is a packed list.
 func appendPrefixed(packed, value []byte) []byte {
-	return appendBytes(binary.AppendUvarint(packed, uint64(len(value))), value)
+	return frame.AppendShort(binary.AppendUvarint(packed, uint64(len(value))), value)
 }
 
 // cutPrefixed returns the bounds of the value whose length is at position of a packed list. end is 0 if it is invalid.
@@ -124,7 +126,7 @@ func (n *textNode) appendValue(r *Reader, dst []byte, index uint32) []byte {
 	if !n.load(r) {
 		return dst
 	}
-	return appendBytes(dst, n.strings.getString(int(index)))
+	return frame.AppendShort(dst, n.strings.getString(int(index)))
 }
 
 func (n *textNode) rebuildStrings(r *Reader, selected selection) batch {
