@@ -137,9 +137,7 @@ func (e *blockEncoder) verifyBlock(expected *blockContent, checkpoints *checkpoi
 
 var errLinesDiffer = errors.New("the decoded lines differ from the input")
 
-// verifyLines rebuilds shredded lines a few at a time, so that they stay in the CPU cache and take no memory.
 func verifyLines(expected *shred.Strings, actual *Rows) error {
-	const chunkBytes = 512 << 10
 	column, err := actual.OpenShredded()
 	if err != nil {
 		return err
@@ -150,21 +148,10 @@ func verifyLines(expected *shred.Strings, actual *Rows) error {
 		}
 		return errLinesDiffer
 	}
-	actual.scanner.rows = actual.ListRows(actual.scanner.rows)
-	for rows := actual.scanner.rows; len(rows) > 0; {
-		count, _ := slices.BinarySearch(expected.Offsets[rows[0]:][:len(rows)], expected.Offsets[rows[0]]+chunkBytes)
-		actual.lines.Reset()
-		if err := column.AppendRows(&actual.lines, rows[:count]); err != nil {
-			return err
-		}
-		for index, row := range rows[:count] {
-			if !bytes.Equal(expected.Get(int(row)), actual.lines.Get(index)) {
-				return errLinesDiffer
-			}
-		}
-		rows = rows[count:]
+	if isEqual, err := column.CompareAll(expected); err != nil || isEqual {
+		return err
 	}
-	return nil
+	return errLinesDiffer
 }
 
 // findDifference returns the name of a column, other than the lines, in which actual differs from expected, or "".

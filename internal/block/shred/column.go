@@ -1,6 +1,7 @@
 package shred
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -57,9 +58,25 @@ func (c Column) AppendAll(dst *Strings) error {
 	if len(r.roots) == 1 {
 		dst.Data = slices.Grow(dst.Data, r.totalBytes+paddingBytes)
 	}
-	r.selected.rows = listIndexes(frame.Resize(r.selected.rows, r.rowCount))
-	r.appendStrings(dst, c.root, selection{r.selected.rows, r.selected.rows})
+	r.appendStrings(dst, c.root, r.selectAllRows())
 	return r.err
+}
+
+// CompareAll reports whether the values of all rows equal expected. It holds only one batch of them at a time.
+func (c Column) CompareAll(expected *Strings) (bool, error) {
+	r, row, isEqual := c.reader, 0, expected.Len() == c.reader.rowCount
+	r.rebuildBatches(c.root, r.selectAllRows(), func(values batch, _ int) {
+		for index := range values.spans {
+			isEqual = isEqual && bytes.Equal(values.getString(index), expected.Get(row))
+			row++
+		}
+	})
+	return isEqual && row == r.rowCount, r.err
+}
+
+func (r *Reader) selectAllRows() selection {
+	r.selected.rows = listIndexes(frame.Resize(r.selected.rows, r.rowCount))
+	return selection{r.selected.rows, r.selected.rows}
 }
 
 // ReadValues replaces dst with the values of rows, which are distinct.

@@ -26,6 +26,10 @@ TEXT ·concatenatePartsAVX2(SB), NOSPLIT, $0-88
 	IMUL3Q $part__size, R11, R11
 	ADDQ   R10, R11
 	XORL   DX, DX                           // DX is the index of the current string.
+	MOVQ   parts_len+64(FP), AX
+	ADDQ   part_literal+8(R10), AX
+	CMPQ   AX, $1
+	JEQ    onlyValues
 
 nextString:
 	MOVQ R10, BX
@@ -65,9 +69,41 @@ endPart:
 	INCQ DX
 	CMPQ DX, spans_len+40(FP)
 	JNE  nextString
+
+done:
 	MOVQ R13, ret+80(FP)
 	VZEROUPPER
 	RET
+
+onlyValues:
+	MOVQ part_values+batch_spans(R10), BX
+	MOVQ part_values+batch_data(R10), R10
+	MOVQ spans_len+40(FP), R11
+
+nextValue:
+	MOVL    0(BX)(DX*8), SI
+	MOVL    4(BX)(DX*8), CX
+	VMOVDQU (R10)(SI*1), Y0
+	VMOVDQU 32(R10)(SI*1), Y1
+	VMOVDQU Y0, (R8)(R13*1)
+	VMOVDQU Y1, 32(R8)(R13*1)
+	CMPQ    CX, $64
+	JGT     longOnlyValue
+
+endValue:
+	MOVL R13, 0(R9)(DX*8)
+	MOVL CX, 4(R9)(DX*8)
+	ADDQ CX, R13
+	INCQ DX
+	CMPQ DX, R11
+	JNE  nextValue
+	JMP  done
+
+longOnlyValue:
+	ADDQ R10, SI
+	LEAQ (R8)(R13*1), DI
+	COPY_REST(onlyValueLoop)
+	JMP  endValue
 
 longLiteral:
 	COPY_REST(literalLoop)
