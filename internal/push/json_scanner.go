@@ -123,8 +123,16 @@ func (s *jsonScanner) readSeparator(closing byte) bool {
 
 // skipValue reads a value of any type that is nested depth levels deep.
 func (s *jsonScanner) skipValue(depth int) {
+	first := s.peek()
+	// Deeper values are the parts of one on which the fast path has failed, and each attempt would read them again.
+	if depth <= 1 && first != 0 {
+		if end := skipPlainValue(s.data, s.offset); end != notPlain {
+			s.offset = end
+			return
+		}
+	}
 	unescapedLength := len(s.unescaped)
-	switch first := s.peek(); {
+	switch {
 	case depth > maxNestingDepth && (first == '{' || first == '['):
 		s.skipToClosingBracket()
 	case first == '"':
@@ -179,7 +187,7 @@ var nonFiniteLiterals = []string{"NaN", "Infinity", "-Infinity"}
 func (s *jsonScanner) readLiteral() []byte {
 	s.peek()
 	end := s.offset
-	for end < len(s.data) && (isWordByte[s.data[end]] || s.data[end] == '-' || s.data[end] == '+' || s.data[end] == '.') {
+	for end < len(s.data) && isLiteralByte(s.data[end]) {
 		end++
 	}
 	literal := s.data[s.offset:end]
@@ -197,7 +205,12 @@ func (s *jsonScanner) readString() []byte {
 		s.failExpecting("a string")
 		return nil
 	}
+	const shortStringBytes = 24
 	rest := s.data[s.offset:]
+	if length := jsonescape.FindDelimiter(rest[:min(len(rest), shortStringBytes)], 0); getByte(rest, length) == '"' {
+		s.offset += length + 1
+		return rest[:length:length]
+	}
 	if length := bytes.IndexByte(rest, '"'); length >= 0 && bytes.IndexByte(rest[:length], '\\') < 0 {
 		s.offset += length + 1
 		return rest[:length:length]
@@ -212,7 +225,7 @@ func (s *jsonScanner) readEscapedString() []byte {
 		s.unescaped = resizeBuffer(nil, len(s.data))[:0]
 	}
 	output := s.unescaped[len(s.unescaped):cap(s.unescaped)]
-	read, written := 0, 0
+	written, read := jsonescape.DecodePrefix(output, input)
 	for read < len(input) {
 		if read+jsonescape.WordBytes <= len(input) {
 			word := binary.LittleEndian.Uint64(input[read:])
@@ -242,6 +255,10 @@ func (s *jsonScanner) readEscapedString() []byte {
 				return nil
 			}
 			read, written = read+length, written+utf8.EncodeRune(output[written:], decoded)
+			if read < len(input) && input[read] != '\\' {
+				writtenCount, readCount := jsonescape.DecodePrefix(output[written:], input[read:])
+				read, written = read+readCount, written+writtenCount
+			}
 		}
 	}
 	s.offset = len(s.data)

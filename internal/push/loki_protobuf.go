@@ -3,6 +3,8 @@ package push
 import (
 	"math"
 	"time"
+
+	"ringlog/internal/prefetch"
 )
 
 // The fields of Loki's PushRequest, Stream, Entry and Timestamp messages.
@@ -32,6 +34,9 @@ func (b *builder) decodeLokiProtobuf(message []byte) {
 }
 
 func (b *builder) decodeProtobufStream(message []byte) {
+	// In findField, the address of each entry depends on the length of the previous one.
+	const prefetchedBytes = 256 << 10
+	prefetch.LoadBytes(message[:min(len(message), prefetchedBytes)])
 	b.addLabelString(b.findField(message, streamLabelsTag))
 	b.beginStream()
 	fields := b.readFields(message)

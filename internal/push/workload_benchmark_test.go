@@ -1,6 +1,7 @@
 package push_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -54,6 +55,30 @@ func BenchmarkBodyToRecord(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(lineCount), "ns/line")
 			b.ReportMetric(float64(recordBytes)/float64(lineCount), "B/line")
+		})
+	}
+}
+
+func BenchmarkDecodeJSONLines(b *testing.B) {
+	limits := push.Limits{Retention: time.Hour, MaxLineBytes: 256 << 10, MaxMetadataBytes: 64 << 10, MaxMetadataPairs: 128}
+	for _, presetName := range []string{"varied-mixed", "varied-long"} {
+		b.Run(presetName, func(b *testing.B) {
+			var decoder push.Decoder
+			request, lineCount := push.Request{Format: push.JSONLines, Arrival: time.Now().UnixMicro()}, 0
+			for _, generated := range generateRequests(b, presetName, 120, false)[:20] {
+				batch, _ := decoder.Decode(&generated, limits, push.MaxBodyBytes)
+				for _, run := range batch.Runs {
+					if line := run.Entries[0].Line; json.Valid(line) {
+						request.Body, lineCount = append(append(request.Body, line...), '\n'), lineCount+1
+					}
+				}
+			}
+			for b.Loop() {
+				if batch, err := decoder.Decode(&request, limits, push.MaxBodyBytes); err != nil || batch.EntryCount != lineCount {
+					b.Fatalf("decoded %d entries: %v %s", batch.EntryCount, err, batch.Rejection.Message)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*lineCount), "ns/line")
 		})
 	}
 }
