@@ -28,8 +28,10 @@ The latencies are through the nodes without a fault. A window of 30 s has only a
 | Histogram, p50; maximum | 157 to 268; 895 ms | 258 to 327 ms; **1.3 s** | 0.6 to 1.5 s; **5.1 s** |
 | Quiet tenants' searches, p50 | 52 to 88 ms | **340 to 354 ms** | **375 to 391 ms** |
 
-- **Small tenants' searches became four times slower with the replacements**, as at 0d9a875, without more bucket requests.
-  The first ring change took 4 s. The second kept two placements for five minutes.
+- **Small tenants' searches became four times slower with the replacements**, as at 0d9a875. My guess was the second placement, because the
+  queriers' count of bucket requests stayed flat. That count omits manifests. The first retirement raised every tenant's watermark, and the proof that a tenant
+  has no manifest then listed the eight stores one after another.
+- The first ring change took 4 s. The second kept two placements for five minutes, probably behind the bursting tenant's rounds of 40 to 100 s.
 - A node had 159 RPC connections at second 150, and 282 after the heal.
 - The bursting tenant's shard had 26 nodes, whose busiest used 2.4 times their mean CPU time. The whole cluster used 16 to 28 of its 282 cores.
 - 99% of the lines went through level 0, and the bucket returned 2.4 times the bytes that were written.
