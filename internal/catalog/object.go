@@ -51,6 +51,8 @@ type Object struct {
 	Rollup []byte `cbor:"18,keyasint,omitempty"`
 	// PurgeDigest is the digest, for the object's time range, of some deletions that select none of its entries.
 	PurgeDigest uint64 `cbor:"19,keyasint,omitempty"`
+	// RollupDetails is empty, or is set by SetRollup. It is ignored unless IsChecked is set.
+	RollupDetails []byte `cbor:"20,keyasint,omitempty"`
 }
 
 // objectVersion1 is an Object in a page or a root of format 1.

@@ -79,7 +79,7 @@ func (p *page) estimateMemory() int {
 	size := cacheEntryOverheadBytes + len(p.storedRollup) + len(p.Children)*int(unsafe.Sizeof(pageReference{}))
 	for index := range p.Objects {
 		object := &p.Objects[index]
-		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey) + len(object.Rollup)
+		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey) + len(object.Rollup) + len(object.RollupDetails)
 	}
 	return size
 }

@@ -3,8 +3,8 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
+	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -13,68 +13,130 @@ import (
 	"ringlog/internal/model"
 )
 
-// Rollup says which label names and services an object has, or all objects below a page. A page's roll-up is stored in that
+// Rollup holds the labels and the hourly totals of an object, or of the objects below a page. A page's roll-up is stored in that
 // immutable page, and a range read fetches it. Late data, compaction, purges and retention replace pages, so no roll-up is ever
 // out of date, and none needs a PUT of its own. A reader that finds no roll-up descends to the next level.
 //
-// A roll-up is a union, so copies of an entry do not affect it. It describes the stored entries, deleted or not.
+// A roll-up describes the stored entries, deleted or not. All fields but Totals are unions, which copies of an entry do not affect.
 type Rollup struct {
 	// LabelNames and Services are sorted. An empty service stands for the streams without that label.
 	LabelNames []string `cbor:"1,keyasint"`
 	Services   []string `cbor:"2,keyasint"`
+	RollupDetails
+	// ExcludedObjects holds the objects below the page that the other fields do not describe.
+	ExcludedObjects []Object `cbor:"6,keyasint,omitempty"`
+	// ObjectCount includes ExcludedObjects.
+	ObjectCount int64 `cbor:"-"`
 }
 
-// RollupResolver reports whether its query needs nothing further from the objects of rollup, which lie in timeRange. It must not
-// modify rollup.
+// RollupDetails is empty unless all objects of its roll-up are checked, so Totals has each entry once (I13).
+type RollupDetails struct {
+	// Totals is set by SetTotals, and read by VisitTotals.
+	Totals []byte `cbor:"3,keyasint,omitempty"`
+	// MetadataNames is sorted.
+	MetadataNames []string `cbor:"4,keyasint,omitempty"`
+	// LabelValues holds all values of some labels, sorted.
+	LabelValues map[string][]string `cbor:"5,keyasint,omitempty"`
+}
+
+// ExtractTotals returns a roll-up with only the fields that VisitTotals reads, and its approximate memory in bytes.
+func (r *Rollup) ExtractTotals() (_ *Rollup, size int64) {
+	const stringHeaderBytes = 16
+	for _, service := range r.Services {
+		size += int64(stringHeaderBytes + len(service))
+	}
+	return &Rollup{Services: r.Services, RollupDetails: RollupDetails{Totals: r.Totals}}, size + int64(len(r.Totals)) + int64(unsafe.Sizeof(*r))
+}
+
+// RollupResolver reports whether its query needs nothing further from the objects that rollup describes, which lie in timeRange. It
+// must not modify rollup.
 type RollupResolver func(rollup *Rollup, timeRange model.TimeRange) bool
 
 var rollupFormat = envelope.Format{Magic: "RLU", Version: 1}
 
-// Larger roll-ups are omitted. That of an object is read with each manifest page that lists it.
+// Larger roll-ups, or their details, are omitted. That of an object is read with each manifest page that lists it.
 const (
-	maxObjectRollupBytes = 2 << 10
-	maxPageRollupBytes   = 256 << 10
+	maxObjectRollupBytes       = 2 << 10
+	maxPageRollupBytes         = 256 << 10
+	maxDetailedPageRollupBytes = 8 << 20
+	maxPageTotals              = 1 << 18
+	maxPageLabelValues         = 4096
+	// The details of an object may take one byte for each sectionBytesPerDetailByte, and at least minRollupDetailBytes.
+	minRollupDetailBytes      = 256
+	sectionBytesPerDetailByte = 8 << 10
 )
 
-// encode returns nil if the result would exceed maxBytes.
-func (r *Rollup) encode(maxBytes int) ([]byte, error) {
-	encoded, err := cbor.Marshal(r)
+// MaxRollupDetailBytes bounds Object.RollupDetails.
+const MaxRollupDetailBytes = 8 << 10
+
+// rollupEncoding sorts the keys of maps, so that a simulation writes the same bytes in each run. Its options are valid.
+var rollupEncoding, _ = cbor.EncOptions{Sort: cbor.SortCanonical}.EncMode()
+
+// encodeWithinLimit returns nil if the result would exceed maxBytes.
+func encodeWithinLimit(value any, maxBytes int) ([]byte, error) {
+	encoded, err := rollupEncoding.Marshal(value)
 	if len(encoded) > maxBytes {
 		return nil, nil
 	}
 	return encoded, err
 }
 
-// SetRollup sets o.Rollup, unless rollup is too large.
+// SetRollup sets o.Rollup and o.RollupDetails, unless they are too large for o.Section.
 func (o *Object) SetRollup(rollup Rollup) (err error) {
-	o.Rollup, err = rollup.encode(maxObjectRollupBytes)
+	maxBytes := int(min(max(o.Section.Length/sectionBytesPerDetailByte, minRollupDetailBytes), MaxRollupDetailBytes))
+	o.RollupDetails = nil
+	o.Rollup, err = encodeWithinLimit(Rollup{LabelNames: rollup.LabelNames, Services: rollup.Services}, max(maxBytes, maxObjectRollupBytes))
+	if len(o.Rollup) == 0 || len(rollup.Totals) == 0 {
+		return err
+	}
+	if o.RollupDetails, err = encodeWithinLimit(rollup.RollupDetails, maxBytes); len(o.RollupDetails) == 0 {
+		rollup.LabelValues = nil
+		o.RollupDetails, err = encodeWithinLimit(rollup.RollupDetails, maxBytes)
+	}
 	return err
 }
 
+func (o *Object) hasTotals() bool { return o.IsChecked && len(o.RollupDetails) > 0 }
+
 // GetRollup returns nil if o has no valid roll-up. A query then reads its index.
 func (o *Object) GetRollup() *Rollup {
-	rollup := new(Rollup)
-	if len(o.Rollup) == 0 || envelope.UnmarshalCBOR(o.Rollup, rollup) != nil {
+	rollup := &Rollup{ObjectCount: 1}
+	if len(o.Rollup) == 0 || envelope.UnmarshalCBOR(o.Rollup, rollup) != nil ||
+		o.hasTotals() && envelope.UnmarshalCBOR(o.RollupDetails, &rollup.RollupDetails) != nil {
 		return nil
 	}
 	return rollup
 }
 
 // VisitUnresolvedObjects is VisitObjects without the pages and the objects for which resolve, which may be nil, returns true.
+// No object is described by two roll-ups for which it does.
 func (m *Manifest) VisitUnresolvedObjects(ctx context.Context, timeRange model.TimeRange, resolve RollupResolver, visit func(*Object) bool) (err error) {
-	var unread []pageReference
+	var unread, children []pageReference
 	var objects []Object
-	for pages := []*page{&m.snapshot.Value.Tree}; len(pages) > 0; {
-		var children []pageReference
-		for _, parent := range pages {
-			objects, children = parent.appendOverlapping(objects[:0], children, timeRange)
-			for index := range objects {
-				if !resolve.resolvesObject(&objects[index]) && !visit(&objects[index]) {
-					return nil
-				}
-			}
+	isStopped := false
+	visitPage := func(parent *page) {
+		objects, children = parent.appendOverlapping(objects[:0], children, timeRange)
+		for index := 0; index < len(objects) && !isStopped; index++ {
+			isStopped = !resolve.resolvesObject(&objects[index]) && !visit(&objects[index])
 		}
-		if unread, err = m.appendUnresolved(ctx, unread, children, resolve); err != nil {
+	}
+	visitRollup := func(child pageReference, rollup *Rollup) {
+		if rollup != nil && resolve(rollup, child.TimeRange) {
+			visitPage(&page{Objects: rollup.ExcludedObjects})
+		} else {
+			unread = append(unread, child)
+		}
+	}
+	for pages := []*page{&m.snapshot.Value.Tree}; len(pages) > 0; children = children[:0] {
+		for _, parent := range pages {
+			visitPage(parent)
+		}
+		if resolve == nil || m.usesPageCopies {
+			unread = append(unread, children...)
+		} else if !isStopped {
+			err = m.store.visitRollups(ctx, m.tenant, children, visitRollup)
+		}
+		if err != nil || isStopped {
 			return err
 		}
 		count := min(len(unread), maxParallelPageReads)
@@ -92,18 +154,6 @@ func (resolve RollupResolver) resolvesObject(object *Object) bool {
 	}
 	rollup := object.GetRollup()
 	return rollup != nil && resolve(rollup, object.Section.TimeRange)
-}
-
-func (m *Manifest) appendUnresolved(ctx context.Context, unread, children []pageReference, resolve RollupResolver) ([]pageReference, error) {
-	if resolve == nil || m.usesPageCopies {
-		return append(unread, children...), nil
-	}
-	err := m.store.visitRollups(ctx, m.tenant, children, func(child pageReference, rollup *Rollup) {
-		if rollup == nil || !resolve(rollup, child.TimeRange) {
-			unread = append(unread, child)
-		}
-	})
-	return unread, err
 }
 
 // visitRollups calls visit in order with the roll-up of each of references, or with nil if it has none.
@@ -136,7 +186,7 @@ func (s *Store) getRollup(ctx context.Context, tenant string, reference pageRefe
 			return nil, fmt.Errorf("read the roll-up of a manifest page: %w", err)
 		}
 	}
-	rollup := new(Rollup)
+	rollup := &Rollup{ObjectCount: reference.ObjectCount}
 	if err := document.DecodeCBOR(rollupFormat, cached.storedRollup, rollup); err != nil {
 		return nil, fmt.Errorf("decode the roll-up of object %s: %w", key, err)
 	}
@@ -144,40 +194,4 @@ func (s *Store) getRollup(ctx context.Context, tenant string, reference pageRefe
 		s.pages.Set(cacheKey, cached)
 	}
 	return rollup, nil
-}
-
-// buildPageRollup returns the stored roll-up of content, or nil if it gets none. That of an interior page costs a read for
-// each child, so it is built only when all objects are sealed. The pages that each round rewrites are not.
-func (s *Store) buildPageRollup(ctx context.Context, tenant string, content *page) ([]byte, error) {
-	if slices.ContainsFunc(content.Children, func(child pageReference) bool { return child.RollupLength == 0 || child.UnsealedCount > 0 }) {
-		return nil, nil
-	}
-	labelNames, services, isComplete := map[string]bool{}, map[string]bool{}, true
-	addRollup := func(_ pageReference, rollup *Rollup) {
-		if isComplete = isComplete && rollup != nil && len(labelNames)+len(services) < maxPageRollupBytes/2; isComplete {
-			for _, name := range rollup.LabelNames {
-				labelNames[name] = true
-			}
-			for _, service := range rollup.Services {
-				services[service] = true
-			}
-		}
-	}
-	// Most objects of a leaf repeat the roll-up of another one.
-	isAdded := map[string]bool{}
-	for index := range content.Objects {
-		if object := &content.Objects[index]; !isAdded[string(object.Rollup)] {
-			isAdded[string(object.Rollup)] = true
-			addRollup(pageReference{}, object.GetRollup())
-		}
-	}
-	if s.visitRollups(ctx, tenant, content.Children, addRollup) != nil || !isComplete {
-		return nil, nil //nolint:nilerr // A damaged page must not fail the commits to its siblings.
-	}
-	rollup := Rollup{LabelNames: slices.Sorted(maps.Keys(labelNames)), Services: slices.Sorted(maps.Keys(services))}
-	encoded, err := rollup.encode(maxPageRollupBytes)
-	if len(encoded) == 0 {
-		return nil, err
-	}
-	return rollupFormat.Wrap(encoded), nil
 }

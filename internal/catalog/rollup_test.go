@@ -20,7 +20,8 @@ func TestListingUsesTheHighestRollups(t *testing.T) {
 		expectedCommitReads, expectedRollups, expectedObjectCount int
 	}{
 		"all sealed":             {func(*Object) {}, false, 16, 4, 0},
-		"unsealed object":        {func(o *Object) { o.IsSealed = false }, false, 12, 3 + 4, 0},
+		"unsealed object":        {func(o *Object) { o.IsSealed, o.Section.TimeRange.Max = false, model.AllTime.Max }, false, 12, 3 + 4, 0},
+		"old unsealed object":    {func(o *Object) { o.IsSealed = false }, false, 16, 4, 0},
 		"object without roll-up": {func(o *Object) { o.Rollup = nil }, false, 12, 3 + 3, 4},
 		"unreadable leaves":      {func(*Object) {}, true, 16, 16, 0},
 	} {

@@ -55,7 +55,7 @@ func generateBurstPush(stream, push int) model.Run {
 // publishBurstRounds commits a checked run for each 10 s, with one object for each stream.
 func (c *testCluster) publishBurstRounds(seconds int) {
 	const roundPushes = 10 * burstPushesPerSecond
-	layout := runLayout{true, true, roundPushes, burstOptions}
+	layout := runLayout{isChecked: true, withTimestamps: true, objectEntries: roundPushes, options: burstOptions}
 	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(c.t.Context(), testTenant))
 	var change catalog.Change
 	for round := range seconds / 10 {

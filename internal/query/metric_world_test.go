@@ -19,6 +19,7 @@ import (
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/wire"
+	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/probe"
 	"ringlog/internal/storage/summary"
 )
@@ -124,7 +125,8 @@ func (w *metricWorld) sendPush(runs []model.Run, partitions ...int) {
 
 // runLayout describes a sorted run.
 type runLayout struct {
-	isChecked, withTimestamps bool
+	isChecked, withTimestamps, hasTotals bool
+	pageLimits                           catalog.PageLimits
 	// objectEntries is the size of an object.
 	objectEntries int
 	options       block.WriterOptions
@@ -138,7 +140,7 @@ func (c *testCluster) openObject(key string) block.ReadFunc {
 func (c *testCluster) publishRun(partition int, layout runLayout) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(c.t.Context(), testTenant))
+	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store, PageLimits: layout.pageLimits}).Begin(c.t.Context(), testTenant))
 	covered := catalog.Source{Partition: model.PartitionID(partition)}
 	var sources []block.Source
 	c.level0Objects = slices.DeleteFunc(c.level0Objects, func(object model.Level0Object) bool {
@@ -197,6 +199,10 @@ func (c *testCluster) uploadRun(transaction *catalog.Transaction, entries []mode
 			object.SummaryOffset = int64(len(data))
 			data = mustSucceed(summary.Build(data, info.Section, block.NewBytesReader(data, 0), layout.withTimestamps, block.DefaultIndexBytes))
 			object.SummaryLength = int64(len(data)) - object.SummaryOffset
+		}
+		if layout.hasTotals {
+			mustSucceed(0, merge.DescribeBlocks(&object, block.NewBytesReader(data, 0)))
+			mustSucceed(0, merge.AddRollupDetails(&object, block.NewBytesReader(data, 0)))
 		}
 		object.Size = int64(len(data))
 		mustSucceed(0, c.store.Put(c.t.Context(), object.Key(), data))

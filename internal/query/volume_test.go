@@ -111,7 +111,6 @@ func (w *metricWorld) checkSums(t *testing.T, move func()) {
 	timeRange := model.TimeRange{Min: steps.Start, Max: steps.End - 1}
 	labelName := choose(w.random, model.ServiceNameLabel, "pod")
 	var expectedStats labels.IndexStats
-	expectedBytes := map[string]float64{}
 	for text, entries := range w.streams {
 		key, previousCount := model.StreamKey(text), expectedStats.EntryCount
 		for _, entry := range entries {
@@ -119,7 +118,6 @@ func (w *metricWorld) checkSums(t *testing.T, move func()) {
 				size := len(entry.Line) + len(entry.Metadata)
 				expectedStats.EntryCount++
 				expectedStats.RawBytes += int64(size)
-				expectedBytes[fmt.Sprintf("%s %d", key.Get(labelName), entry.Timestamp+steps.Step-(entry.Timestamp-steps.Start)%steps.Step)] += float64(size)
 			}
 		}
 		expectedStats.StreamCount += min(expectedStats.EntryCount-previousCount, 1)
@@ -127,7 +125,24 @@ func (w *metricWorld) checkSums(t *testing.T, move func()) {
 	service := choose(w.random, w.queriers...).Labels
 	w.runBeforeRead(w.random.IntN(16), move)
 	actualStats := mustSucceed(service.GetIndexStats(t.Context(), labels.Request{Tenant: testTenant, Selectors: []model.Selector{selector}, TimeRange: timeRange}))
-	actualStats.BlockCount = 0
+	if actualStats.BlockCount = 0; actualStats != expectedStats {
+		t.Fatalf("%v %+v: expected %+v, actual %+v", selector, steps, expectedStats, actualStats)
+	}
+	w.checkVolume(t, service, selector, labelName, steps)
+}
+
+// checkVolume compares the volume by labelName with that of the distinct entries.
+func (w *metricWorld) checkVolume(t *testing.T, service *labels.Service, selector model.Selector, labelName string, steps logql.Steps) {
+	t.Helper()
+	expectedBytes := map[string]float64{}
+	for text, entries := range w.streams {
+		for _, entry := range entries {
+			if key := model.StreamKey(text); selector.Matches(key) && steps.Start <= entry.Timestamp && entry.Timestamp < steps.End {
+				intervalEnd := min(entry.Timestamp+steps.Step-(entry.Timestamp-steps.Start)%steps.Step, steps.End)
+				expectedBytes[fmt.Sprintf("%s %d", key.Get(labelName), intervalEnd)] += float64(len(entry.Line) + len(entry.Metadata))
+			}
+		}
+	}
 	series, _, err := service.GetVolume(t.Context(), labels.VolumeRequest{
 		Tenant: testTenant, Selector: selector, Steps: steps, Limit: 100, Grouping: labels.VolumeGrouping{LabelNames: []string{labelName}},
 	})
@@ -137,7 +152,7 @@ func (w *metricWorld) checkSums(t *testing.T, move func()) {
 			actualBytes[fmt.Sprint(result.Labels.Get(labelName), " ", point.Timestamp)] = point.Value
 		}
 	}
-	if difference := cmp.Diff([]any{expectedStats, expectedBytes}, []any{actualStats, actualBytes}); difference != "" {
+	if difference := cmp.Diff(expectedBytes, actualBytes); difference != "" {
 		t.Fatalf("%v %+v: -expected +actual:\n%s", selector, steps, difference)
 	}
 }

@@ -142,7 +142,7 @@ func (s *Service) queryStreams(
 		set := newValueSet()
 		var err error
 		if parameters.hasSums() {
-			err = s.sumDistinctEntries(ctx, query, &parameters, &set)
+			err = s.sumDistinctEntries(ctx, query, &parameters, selectors[0], &set)
 		} else {
 			err = collectAllValues(ctx, query, &parameters, selectors, &set)
 		}
@@ -178,11 +178,16 @@ func formatSelector(selector model.Selector) string {
 // collectAllValues adds the projection of every source of parameters.Cell to set.
 func collectAllValues(ctx context.Context, query *plan.Query, parameters *valueParameters, selectors []model.Selector, set *valueSet) error {
 	rollups := rollupScan{set, parameters, selectors, query.GetDeletions()}
-	tracker, err := query.TrackUnresolvedSources(ctx, parameters.Cell, rollups.getResolver())
-	if err == nil {
-		err = query.ReserveResult(set.size)
-	}
-	if err != nil {
+	return query.VisitScope(ctx, parameters.Cell, plan.ScopeVisitor{
+		Resolve: rollups.getResolver(),
+		VisitPart: func(_ wire.Cell, tracker *snapshot.Tracker) error {
+			return collectTrackedValues(ctx, query, tracker, parameters, set)
+		},
+	})
+}
+
+func collectTrackedValues(ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, parameters *valueParameters, set *valueSet) error {
+	if err := query.ReserveResult(set.size); err != nil {
 		return err
 	}
 	isFinished := map[plan.SourceKey]bool{}

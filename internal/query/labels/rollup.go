@@ -1,11 +1,14 @@
 package labels
 
 import (
+	"math"
 	"slices"
 	"strings"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/query/plan"
 )
 
 const (
@@ -66,7 +69,11 @@ func (s rollupScan) resolveRollup(rollup *catalog.Rollup, timeRange model.TimeRa
 	case listsServices:
 		return !lacksService
 	case parameters.Projection == projectLabelValue:
-		return !slices.Contains(rollup.LabelNames, parameters.LabelName)
+		values, isListed := rollup.LabelValues[parameters.LabelName]
+		if mayAdd && minMatch == matchesAllStreams {
+			s.set.addValues(values)
+		}
+		return isListed && !slices.ContainsFunc(values, s.lacksValue) || !slices.Contains(rollup.LabelNames, parameters.LabelName)
 	case mayAdd && minMatch == matchesAllStreams:
 		s.set.addValues(rollup.LabelNames)
 	}
@@ -91,4 +98,28 @@ func (s rollupScan) matchService(service string) (match serviceMatch) {
 		match = max(match, current)
 	}
 	return match
+}
+
+// newVolumeTotalsQuery returns the query that adds the bytes of roll-ups to set, or nil if they cannot answer parameters.
+func newVolumeTotalsQuery(query *plan.Query, parameters *valueParameters, selector model.Selector, set *valueSet) *plan.TotalsQuery {
+	volume := &parameters.Volume
+	if parameters.Projection != projectVolume || len(volume.Grouping.LabelNames) == 0 {
+		return nil
+	}
+	var buffer []byte
+	return &plan.TotalsQuery{
+		Selector: selector, LabelNames: volume.Grouping.LabelNames,
+		GetPaneEnd: func(timestamp int64) int64 {
+			length := volume.Intervals.Length
+			if length <= 0 {
+				return math.MaxInt64
+			}
+			remaining := length - 1 - int64(uint64(timestamp-volume.Intervals.Start)%uint64(length))
+			return min(timestamp, math.MaxInt64-remaining) + remaining
+		},
+		AddTotal: func(key model.StreamKey, timestamp int64, total *catalog.Total) error {
+			buffer = volume.addStream(set, buffer, block.StreamStats{Key: key, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}, RawBytes: total.RawBytes})
+			return query.ReserveResult(set.size)
+		},
+	}
 }

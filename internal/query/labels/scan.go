@@ -120,6 +120,6 @@ func (s *valueScan) addStream(stream block.StreamStats) {
 			addHash(&s.valueSet, name, xxh3.Hash(value))
 		}
 	case projectVolume:
-		s.addVolume(stream)
+		s.buffer = s.parameters.Volume.addStream(&s.valueSet, s.buffer, stream)
 	}
 }

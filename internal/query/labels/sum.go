@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"ringlog/internal/block"
+	"ringlog/internal/model"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/transport"
@@ -15,13 +17,31 @@ import (
 // metrics scans the other sources, and finds the copies in them.
 
 // sumDistinctEntries sets set to the projection of the distinct entries of parameters.Cell.
-func (s *Service) sumDistinctEntries(ctx context.Context, query *plan.Query, parameters *valueParameters, set *valueSet) error {
+func (s *Service) sumDistinctEntries(ctx context.Context, query *plan.Query, parameters *valueParameters, selector model.Selector, set *valueSet) error {
+	return query.VisitScope(ctx, parameters.Cell, plan.ScopeVisitor{
+		Totals: newVolumeTotalsQuery(query, parameters, selector, set),
+		VisitPart: func(cell wire.Cell, tracker *snapshot.Tracker) error {
+			partParameters, part := *parameters, newValueSet()
+			partParameters.Cell = cell
+			if err := s.sumPart(ctx, tracker, &partParameters, valueSum{&part, query, set.size}); err != nil {
+				return err
+			}
+			if part.size > set.size {
+				*set, part = part, *set
+			}
+			set.merge(part.getResult())
+			return query.ReserveResult(set.size)
+		},
+	})
+}
+
+func (s *Service) sumPart(ctx context.Context, tracker *snapshot.Tracker, parameters *valueParameters, sum valueSum) error {
 	encoded, err := transport.Marshal(parameters)
 	if err != nil {
 		return err
 	}
-	sum := valueSum{set, query}
-	return s.metrics.ComputeSum(ctx, query, metrics.SumRequest{
+	query := sum.query
+	return s.metrics.ComputeSum(ctx, query, tracker, metrics.SumRequest{
 		Scope: parameters.Cell, Parameters: encoded, Sum: sum,
 		AddBase: func(ctx context.Context, base []plan.Source, update func(func() error) error) error {
 			return scatterProjection(ctx, query, parameters, base, func(_ []int, result *valueResult) error {
@@ -35,13 +55,18 @@ func (s *Service) sumDistinctEntries(ctx context.Context, query *plan.Query, par
 type valueSum struct {
 	*valueSet
 	query *plan.Query
+	// finishedBytes is the memory of the sum of the earlier parts of the scope.
+	finishedBytes int64
 }
 
 func (s valueSum) Reset() { *s.valueSet = newValueSet() }
 
 func (s valueSum) addResult(result valueResult) error {
 	s.merge(result)
-	return s.query.ReserveResult(s.size)
+	if err := s.query.ReserveResult(s.size); err != nil {
+		return err
+	}
+	return s.query.ReserveWorkingMemory(s.finishedBytes + s.size)
 }
 
 func (s valueSum) MergeBinary(encoded []byte) error {

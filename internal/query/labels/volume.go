@@ -120,31 +120,31 @@ func decodeVolumeLabels(seriesKey string) model.Labels {
 	return labels
 }
 
-// addVolume adds the bytes of stream, which lies in one interval, to its series.
-func (s *valueScan) addVolume(stream block.StreamStats) {
-	volume := &s.parameters.Volume
-	grouping := &volume.Grouping
+// addStream adds the bytes of stream, which lies in one interval, to its series in set. It returns the empty buffer for reuse.
+func (p *volumeParameters) addStream(set *valueSet, buffer []byte, stream block.StreamStats) []byte {
+	grouping := &p.Grouping
 	if grouping.RequiresLabels && slices.ContainsFunc(grouping.LabelNames, func(name string) bool { return stream.Key.Get(name) == nil }) {
-		return
+		return buffer
 	}
 	finishValue := func() {
-		s.buffer = binary.BigEndian.AppendUint16(s.buffer, uint16(volume.Intervals.GetIndex(stream.TimeRange.Min)))
-		addValue(&s.valueSet, s.buffer, stream.RawBytes)
-		s.buffer = s.buffer[:0]
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Intervals.GetIndex(stream.TimeRange.Min)))
+		addValue(set, buffer, stream.RawBytes)
+		buffer = buffer[:0]
 	}
 	for name, value := range stream.Key.All() {
 		if len(grouping.LabelNames) > 0 && !slices.Contains(grouping.LabelNames, string(name)) {
 			continue
 		}
-		s.buffer = append(append(s.buffer, name...), model.KeySeparator)
+		buffer = append(append(buffer, name...), model.KeySeparator)
 		if grouping.IgnoresValues {
-			s.buffer = append(s.buffer, model.KeySeparator)
+			buffer = append(buffer, model.KeySeparator)
 			finishValue()
 		} else {
-			s.buffer = append(append(s.buffer, value...), model.KeySeparator)
+			buffer = append(append(buffer, value...), model.KeySeparator)
 		}
 	}
 	if !grouping.IgnoresValues {
 		finishValue()
 	}
+	return buffer
 }

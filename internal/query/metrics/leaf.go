@@ -64,17 +64,10 @@ type leafQuery struct {
 	checkpoint *func() error
 }
 
-// aggregateLeaf returns the aggregate with name. The query's earlier leaves take finishedBytes.
-func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, name leafName, finishedBytes int64) (*logql.Partial, error) {
-	leaf := request.Query.Metric.Leaves()[name.Index]
-	scope, err := s.coordinator.GetScope(ctx, request.Tenant, leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps))
-	if err != nil {
-		return nil, err
-	}
-	tracker, err := query.TrackSources(ctx, scope)
-	if err != nil {
-		return nil, err
-	}
+// aggregateLeafPart returns the aggregate of the sources of tracker in scope. The query's other aggregates take finishedBytes.
+func (s *Service) aggregateLeafPart(
+	ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, leaf *logql.Leaf, name leafName, scope wire.Cell, finishedBytes int64,
+) (*logql.Partial, error) {
 	for {
 		l := s.newLeafQuery(query, tracker)
 		l.name = name
@@ -82,7 +75,7 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 		l.reservedBytes.Store(finishedBytes)
 		checkpoint := l.checkpoint
 		limits := s.config.getLeafLimits(&name, func() error { return (*checkpoint)() })
-		l.newPartial = func() *logql.Partial { return leaf.NewPartial(request.Steps, limits) }
+		l.newPartial = func() *logql.Partial { return leaf.NewPartial(name.Steps, limits) }
 		total, duplicates := l.newPartial(), l.newPartial()
 		l.total, l.duplicates = total, duplicates
 		err := l.aggregateScope(ctx, scope, func(ctx context.Context, scope wire.Cell) error { return l.aggregateBase(ctx, leaf, scope) })

@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
 )
@@ -47,12 +48,8 @@ type duplicateSum struct{ total Sum }
 func (s duplicateSum) Size() int64                      { return 0 }
 func (s duplicateSum) MergeBinary(encoded []byte) error { return s.total.SubtractBinary(encoded) }
 
-// ComputeSum sets request.Sum, as part of query.
-func (s *Service) ComputeSum(ctx context.Context, query *plan.Query, request SumRequest) error {
-	tracker, err := query.TrackSources(ctx, request.Scope)
-	if err != nil {
-		return err
-	}
+// ComputeSum sets request.Sum from the sources of tracker, as part of query.
+func (s *Service) ComputeSum(ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, request SumRequest) error {
 	for {
 		request.Sum.Reset()
 		l := s.newLeafQuery(query, tracker)

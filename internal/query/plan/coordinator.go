@@ -53,6 +53,9 @@ type Config struct {
 	Rings   ring.Provider
 	Lister  Lister
 	Catalog *catalog.Catalog
+	// MinRollupObjects is the number of objects that roll-ups must replace to be worth a further part of a scope. No result depends
+	// on it, so tests lower it.
+	MinRollupObjects int64
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.

@@ -18,6 +18,9 @@ import (
 
 var errPreempted = errors.New("the query must restart, because another tenant needs the memory of its lists")
 
+// errTooManyObjects ends the refusal of a listing.
+var errTooManyObjects = errors.New("shorten the range, or raise the node's memory limit")
+
 const (
 	// A query lists one record or object for each budgetBytesPerUnaccountedSource of the node's memory without a reservation.
 	budgetBytesPerUnaccountedSource = 64 << 10
@@ -90,8 +93,8 @@ func (q *Query) newObjectBudget() *snapshot.ObjectBudget {
 func (q *Query) reserveObjects(ctx context.Context, count int64) error {
 	capacityBytes := q.coordinator.config.Memory.GetOverflowCapacityBytes(memory.ListOverflow)
 	if maxCount := capacityBytes / listedObjectBytes; count > maxCount {
-		return status.Errorf(status.InvalidArgument, "the time range has about %d objects, but a query may list %d, in %s of memory; "+
-			"shorten the range, or raise the node's memory limit", count, maxCount, humanize.IBytes(uint64(capacityBytes)))
+		return status.Errorf(status.InvalidArgument, "the time range has about %d objects, but a query may list %d, in %s of memory; %w",
+			count, maxCount, humanize.IBytes(uint64(capacityBytes)), errTooManyObjects)
 	}
 	if count <= q.lists.maxObjectCount {
 		return nil

@@ -151,13 +151,6 @@ func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit 
 	return q.trackWithCurrentDeletions(ctx, request)
 }
 
-// TrackUnresolvedSources is TrackSources without the objects for which resolve, which may be nil, returns true.
-func (q *Query) TrackUnresolvedSources(ctx context.Context, scope wire.Cell, resolve catalog.RollupResolver) (*snapshot.Tracker, error) {
-	request := q.newSnapshotRequest(scope)
-	request.Resolve, request.Budget = resolve, q.newObjectBudget()
-	return q.trackWithCurrentDeletions(ctx, request)
-}
-
 // TrackTailSources is TrackSources for a live tail, with only the manifest's objects that isNeeded selects. A tail has no range
 // to shorten, so its objects are never a reason to refuse or delay it.
 func (q *Query) TrackTailSources(ctx context.Context, scope wire.Cell, isNeeded func(*catalog.Object) bool) (*snapshot.Tracker, error) {

@@ -42,12 +42,12 @@ func (r *Request) countObjects(ctx context.Context, manifest *catalog.Manifest) 
 	return count, err
 }
 
-// addObjects adds the objects that r selects to sources, and shortens its time range to the part that they cover.
-func (r *Request) addObjects(ctx context.Context, manifest *catalog.Manifest, sources *Snapshot) error {
-	addObject := func(listed *catalog.Object) bool {
+// newObjectAdder returns a visitor that adds the objects that r selects to sources.
+func (r *Request) newObjectAdder(sources *Snapshot) func(*catalog.Object) bool {
+	return func(listed *catalog.Object) bool {
 		if r.selectsObject(listed) {
 			object := new(*listed)
-			object.Rollup = nil
+			object.Rollup, object.RollupDetails = nil, nil
 			key := object.Key()
 			sources.Sections[key] = &Section{
 				Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
@@ -56,6 +56,11 @@ func (r *Request) addObjects(ctx context.Context, manifest *catalog.Manifest, so
 		}
 		return true
 	}
+}
+
+// addObjects adds the objects that r selects to sources, and shortens its time range to the part that they cover.
+func (r *Request) addObjects(ctx context.Context, manifest *catalog.Manifest, sources *Snapshot) error {
+	addObject := r.newObjectAdder(sources)
 	if r.Limit.ObjectCount == 0 {
 		return manifest.VisitUnresolvedObjects(ctx, r.TimeRange, r.Resolve, addObject)
 	}

@@ -56,6 +56,9 @@ type Request struct {
 	IsNeeded func(*catalog.Object) bool
 	// Resolve, if not nil, omits further objects. It may see a roll-up several times. It disregards Limit.
 	Resolve catalog.RollupResolver
+	// ListObjects, if not nil, may replace the listing of each manifest that is tried, and then also Budget. The snapshot has the
+	// objects of the last call.
+	ListObjects func(ctx context.Context, manifest *catalog.Manifest, addObject func(*catalog.Object) bool) (isListed bool, err error)
 	// Budget may be nil. It disregards Limit.
 	Budget *ObjectBudget
 	// hasMissedObject is set once an object of a manifest was missing. A copy of that manifest may list it too.
@@ -168,7 +171,13 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 		} else {
 			manifest, err = r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
 		}
-		if err == nil && request.Budget != nil {
+		// A failed attempt may have added objects of another manifest.
+		clear(sources.Sections)
+		isListed := false
+		if err == nil && request.ListObjects != nil {
+			isListed, err = request.ListObjects(ctx, manifest, request.newObjectAdder(sources))
+		}
+		if err == nil && !isListed && request.Budget != nil {
 			var count int64
 			if count, err = request.countObjects(ctx, manifest); err == nil && count > request.Budget.UnaccountedCount {
 				if err := request.Budget.Reserve(ctx, count); err != nil {
@@ -176,9 +185,7 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 				}
 			}
 		}
-		if err == nil {
-			// A failed attempt may have added objects of another manifest.
-			clear(sources.Sections)
+		if err == nil && !isListed {
 			err = request.addObjects(ctx, manifest, sources)
 		}
 		if errors.Is(err, bucket.ErrNotFound) && attempt < maxAttempts {

@@ -27,9 +27,9 @@ func (p *tenantCompaction) isJoinDue(run merge.SortedRun) bool {
 	return !p.isForced && p.splitDay == nil && isFinished(run) && !run.CreatedAt.After(p.startTime) && run.TimeRange.Max <= cutoff.UnixNano()
 }
 
-// planJoins divides objects into groups of at most maxBytes, whose members are close in time and start at nearby
+// PlanJoins divides objects into groups of at most maxBytes, whose members are close in time and start at nearby
 // services. It reorders objects.
-func planJoins(objects []catalog.Object, maxBytes int64) (groups [][]catalog.Object) {
+func PlanJoins(objects []catalog.Object, maxBytes int64) (groups [][]catalog.Object) {
 	slices.SortStableFunc(objects, func(a, b catalog.Object) int {
 		endA, endB := a.Section.TimeRange.Max, b.Section.TimeRange.Max
 		return cmp.Or(cmp.Compare(getJoinPeriod(endA), getJoinPeriod(endB)),
@@ -64,7 +64,7 @@ func (p *tenantCompaction) copyRuns(ctx context.Context, transaction *catalog.Tr
 	if len(due) == 0 {
 		return false, nil
 	}
-	return true, p.copyObjects(ctx, transaction, planJoins(due, p.config.Budget.JoinBytes), merge.OperationJoin)
+	return true, p.copyObjects(ctx, transaction, PlanJoins(due, p.config.Budget.JoinBytes), merge.OperationJoin)
 }
 
 // needsSplit reports whether run is a joined object that a merge must check, or from which a forced pass must drop

@@ -304,7 +304,7 @@ func TestForcedCompactionRemovesExpiredEntriesAndLaterCopiesFromJoinedObjects(t 
 			// A pass between the times at which the two runs are due would join each by itself.
 			time.Sleep(4 * time.Hour)
 			f.runInBackground(time.Hour, f.flusher)
-			if objects := f.listObjects(largeTenant); len(objects) != 1 || !objects[0].IsJoined {
+			if objects := f.listObjects(largeTenant); len(objects) != 1 || !objects[0].IsJoined || len(objects[0].RollupDetails) == 0 {
 				t.Fatalf("the tenant has %d objects, expected a joined one", len(objects))
 			}
 			if isExpiry {

@@ -22,9 +22,13 @@ const (
 	summaryTrailerBytes = 8 + len(sortedMagic)
 )
 
-// appendSummary appends the summary to the finished object data, and records its location in object.
+// appendSummary appends the summary to the finished object data, and records its location in object. Only a joined object
+// gets the details of a roll-up: it is written once, outside the write path, and stays until it expires.
 func appendSummary(data []byte, object *catalog.Object, withTimestamps bool, maxBytes int64) ([]byte, error) {
 	built, err := summary.Build(nil, object.Section, block.NewBytesReader(data, 0), withTimestamps, maxBytes)
+	if err == nil && object.IsJoined {
+		err = AddRollupDetails(object, block.NewBytesReader(data, 0))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("summarize object %s: %w", object.Key(), err)
 	}
