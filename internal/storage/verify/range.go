@@ -26,7 +26,7 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 	for _, object := range objects {
 		result.objectCount++
 		result.storedBytes += object.Size
-		footer, err := merge.ReadTenantFooter(ctx, v.store.Bucket(), object.Key(), object.Size)
+		footer, err := merge.ReadTenantFooter(ctx, v.dataStore.Bucket(), object.Key(), object.Size)
 		if err = cmp.Or(err, compareWithManifest(object, object.Size, footer)); err == nil {
 			err = v.verifyIndex(ctx, merge.Section{Key: object.Key(), Summary: object.Section})
 		}
@@ -102,7 +102,7 @@ func (v *verifier) countWithMemory(ctx context.Context, inputs []merge.Input, ti
 		return merge.Counts{}, err
 	}
 	defer reservation.Release()
-	return merge.CountEntriesWithin(ctx, v.store, inputs, timeRange, reservation.GetBytes()/2, counted...)
+	return merge.CountEntriesWithin(ctx, v.dataStore, inputs, timeRange, reservation.GetBytes()/2, counted...)
 }
 
 // verifyIndex decodes the terms and postings of a section, which only queries read.
@@ -112,7 +112,7 @@ func (v *verifier) verifyIndex(ctx context.Context, section merge.Section) error
 		return err
 	}
 	defer reservation.Release()
-	if _, err := block.ReadIndex(section.Summary, merge.NewBucketReader(ctx, v.store.Bucket(), section.Key)); err != nil {
+	if _, err := block.ReadIndex(section.Summary, merge.NewBucketReader(ctx, v.dataStore.Bucket(), section.Key)); err != nil {
 		return fmt.Errorf("object %s: %w", section.Key, err)
 	}
 	return nil
@@ -128,7 +128,7 @@ func (v *verifier) verifySection(ctx context.Context, section merge.Section) err
 
 // CheckSection decodes the entries and the index of a section, within the limits of manager.
 func CheckSection(ctx context.Context, store *catalog.Store, manager *memory.Manager, section merge.Section) error {
-	return (&verifier{store: store, memory: manager}).verifySection(ctx, section)
+	return (&verifier{dataStore: store, memory: manager}).verifySection(ctx, section)
 }
 
 // compareWithManifest returns an error unless a stored object has the size and the one section of listed.

@@ -86,18 +86,18 @@ func (r *Report) addRange(result *rangeResult) {
 	}
 }
 
-// addTenant adds the report of one tenant.
-func (r *Report) addTenant(tenant Report) {
-	r.TenantCount++
+func (r *Report) addReport(other Report) {
+	r.TenantCount += other.TenantCount
+	r.Level0ObjectCount += other.Level0ObjectCount
 	r.addRange(&rangeResult{
-		objectCount: tenant.ObjectCount, storedBytes: tenant.StoredBytes,
-		counts: merge.Counts{StoredEntries: tenant.StoredEntries, DistinctEntries: tenant.DistinctEntries, RawBytes: tenant.RawBytes},
+		objectCount: other.ObjectCount, storedBytes: other.StoredBytes,
+		counts: merge.Counts{StoredEntries: other.StoredEntries, DistinctEntries: other.DistinctEntries, RawBytes: other.RawBytes},
 	})
-	r.UnreferencedCount += tenant.UnreferencedCount
-	r.UnreferencedBytes += tenant.UnreferencedBytes
-	r.UnreferencedKeys = appendBounded(r.UnreferencedKeys, tenant.UnreferencedKeys...)
-	r.ProblemCount += tenant.ProblemCount
-	r.Problems = appendBounded(r.Problems, tenant.Problems...)
+	r.UnreferencedCount += other.UnreferencedCount
+	r.UnreferencedBytes += other.UnreferencedBytes
+	r.UnreferencedKeys = appendBounded(r.UnreferencedKeys, other.UnreferencedKeys...)
+	r.ProblemCount += other.ProblemCount
+	r.Problems = appendBounded(r.Problems, other.Problems...)
 }
 
 // appendBounded appends items to list, up to a length of maxReportedKeys.

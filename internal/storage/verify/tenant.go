@@ -42,19 +42,20 @@ func (s *tenantSnapshot) listKeys() map[string]bool {
 
 // verifyLevel0 reads the footers of the unpublished level-0 objects. Their entries are verified with their tenants.
 func (v *verifier) verifyLevel0(ctx context.Context, expected map[model.PartitionID]model.IDSet) error {
-	if err := v.store.VisitLevel0(ctx, func(published, unpublished []catalog.Level0Info) error {
+	var stored []catalog.Level0Info
+	err := v.store.VisitLevel0(ctx, func(published, unpublished []catalog.Level0Info) error {
 		for _, info := range published {
 			v.report.addUnreferenced(info.ObjectInfo)
 		}
-		for _, info := range unpublished {
-			if v.indexObject(ctx, info) {
-				v.report.Level0ObjectCount++
-				v.report.ObjectCount++
-				v.report.StoredBytes += info.Size
-			}
-		}
+		stored = append(stored, unpublished...)
 		return nil
-	}); err != nil {
+	})
+	v.verifyConcurrently(len(stored), func(item *verifier, index int) {
+		if item.indexObject(ctx, stored[index]) {
+			item.report.addReport(Report{Level0ObjectCount: 1, ObjectCount: 1, StoredBytes: stored[index].Size})
+		}
+	})
+	if err != nil {
 		return err
 	}
 	for _, partition := range slices.Sorted(maps.Keys(expected)) {
@@ -93,6 +94,10 @@ func (v *verifier) readSnapshot(ctx context.Context, tenant string) (snapshot te
 		manifest, err := v.store.ReadManifest(ctx, tenant)
 		if err != nil {
 			return err
+		}
+		// An estimate for all times reads no page, so it cannot fail.
+		if objectCount, _ := manifest.EstimateObjectCount(ctx, model.AllTime, 0); objectCount > maxSmallTenantObjects {
+			v.acquireLargeSlot()
 		}
 		snapshot = tenantSnapshot{incompleteness: manifest.CheckCompleteness(), objectsByDay: map[int64][]catalog.Object{}}
 		for _, stored := range v.level0.getSections(tenant) {
@@ -135,14 +140,24 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 			return err
 		}
 	}
+	// A read may be corrupted in transit, so only first attempts use prefetched data.
+	firstContext := ctx
+	if ranges, isSmall := snapshot.listRanges(); isSmall {
+		firstContext = prefetchRanges(ctx, v.store.Bucket(), ranges)
+	} else {
+		v.acquireLargeSlot()
+	}
 	for _, stored := range v.level0.getSections(tenant) {
+		if v.verifyIndex(firstContext, stored.Section) == nil {
+			continue
+		}
 		if err := v.verifyIndex(bucket.WithRepeatedReads(ctx), stored.Section); err != nil && v.hasReadableEntries(ctx, stored.Section) {
 			v.reportUnlessPublished(ctx, stored.partition, stored.id, err)
 		}
 	}
 	for start, attempt := int64(math.MinInt64), 1; ; {
 		timeRange, objects := snapshot.getNextRange(start)
-		result := v.verifyRange(ctx, timeRange, objects, snapshot.level0Inputs)
+		result := v.verifyRange(firstContext, timeRange, objects, snapshot.level0Inputs)
 		if errors.Is(errors.Join(result.problems...), block.ErrCorrupt) {
 			result = v.verifyRange(bucket.WithRepeatedReads(ctx), timeRange, objects, snapshot.level0Inputs)
 		}
@@ -160,6 +175,7 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 			}
 		}
 		v.report.addRange(result)
+		v.reportBytes(result.storedBytes)
 		if timeRange.Max == math.MaxInt64 {
 			return nil
 		}

@@ -13,7 +13,13 @@ import (
 	"ringlog/internal/storage/layout"
 )
 
-const maxParallelTenants = 16
+const (
+	// maxParallelReads bounds the tenants, ledgers or footers in progress. It leaves a node connections for its flushes and queries.
+	maxParallelReads = 64
+	// maxLargeTenants bounds those with over maxSmallTenantObjects or maxPrefetchedBytes, which need memory and CPU time.
+	maxLargeTenants       = 16
+	maxSmallTenantObjects = 128
+)
 
 // Options extends a verification. The zero value is valid.
 type Options struct {
@@ -24,7 +30,7 @@ type Options struct {
 	Cluster *Cluster
 	// Memory, if not nil, bounds the concurrent scans.
 	Memory *memory.Manager
-	// ReportProgress is called after each tenant, never concurrently.
+	// ReportProgress is called after each day of a tenant and after each tenant, never concurrently.
 	ReportProgress func(Progress)
 }
 
@@ -41,6 +47,12 @@ type verifier struct {
 	memory *memory.Manager
 	report Report
 	level0 *level0Index
+	// dataStore reads the data objects.
+	dataStore *catalog.Store
+	// acquireLargeSlot waits until the tenant is one of maxLargeTenants. Further calls return at once.
+	acquireLargeSlot func()
+	// reportBytes adds the size of verified objects to the progress.
+	reportBytes func(int64)
 }
 
 // Run reads and decodes every live object of the bucket, and changes nothing. It reports damage in Report.Problems,
@@ -51,6 +63,7 @@ type verifier struct {
 func Run(ctx context.Context, store *catalog.Store, options Options) (Report, error) {
 	environment := store.Environment()
 	total := verifier{store: store, memory: options.Memory, level0: &level0Index{ids: catalog.Level0Set{}, sectionsByTenant: map[string][]level0Section{}}}
+	total.dataStore = catalog.NewStore(catalog.Config{Bucket: prefetchedBucket{store.Bucket()}, Environment: &environment})
 	if options.ExpectedLevel0 == nil {
 		total.report.Limitations = limitationsWithoutReplicas
 	}
@@ -80,35 +93,68 @@ func Run(ctx context.Context, store *catalog.Store, options Options) (Report, er
 	if err != nil {
 		return Report{}, err
 	}
-	for _, partition := range partitions {
-		if _, err := store.ReadLedger(ctx, partition); err != nil {
-			total.report.addProblem(err)
+	total.verifyConcurrently(len(partitions), func(v *verifier, index int) {
+		if _, err := store.ReadLedger(ctx, partitions[index]); err != nil {
+			v.report.addProblem(err)
 		}
-	}
+	})
 	// A tenant whose data is all unpublished has no manifest yet.
 	tenants = slices.AppendSeq(tenants, maps.Keys(total.level0.sectionsByTenant))
 	slices.Sort(tenants)
-	tenants = slices.Compact(tenants)
+	total.verifyTenants(ctx, slices.Compact(tenants), options.ReportProgress)
+	return total.report, context.Cause(ctx)
+}
 
+// verifyConcurrently calls verifyItem with a new verifier for each index below count, and adds their reports to that of v.
+func (v *verifier) verifyConcurrently(count int, verifyItem func(item *verifier, index int)) {
 	var reportMutex sync.Mutex
-	err = environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
-		v := verifier{store: store, memory: total.memory, level0: total.level0}
-		err := v.verifyTenant(ctx, tenants[index])
-		if err == nil {
-			err = v.listUnreferenced(ctx, tenants[index])
-		}
-		if err != nil {
-			v.report.addProblem(fmt.Errorf("tenant %q: %w", tenants[index], err))
-		}
+	_ = v.store.Environment().RunTasks(count, maxParallelReads, func(index int) error {
+		item := verifier{store: v.store, dataStore: v.dataStore, memory: v.memory, level0: v.level0}
+		verifyItem(&item, index)
 		reportMutex.Lock()
 		defer reportMutex.Unlock()
-		total.report.addTenant(v.report)
-		if options.ReportProgress != nil {
-			options.ReportProgress(Progress{total.report.TenantCount, int64(len(tenants)), total.report.StoredBytes})
-		}
+		v.report.addReport(item.report)
 		return nil
 	})
-	return total.report, err
+}
+
+// verifyTenants stops early if ctx ends. reportProgress may be nil.
+func (v *verifier) verifyTenants(ctx context.Context, tenants []string, reportProgress func(Progress)) {
+	var progressMutex sync.Mutex
+	progress := Progress{TenantCount: int64(len(tenants))}
+	addProgress := func(tenantCount, byteCount int64) {
+		progressMutex.Lock()
+		defer progressMutex.Unlock()
+		progress.VerifiedTenantCount += tenantCount
+		if progress.VerifiedBytes += byteCount; reportProgress != nil {
+			reportProgress(progress)
+		}
+	}
+	addProgress(0, v.report.StoredBytes)
+	largeSlots := v.store.Environment().NewSemaphore(maxLargeTenants)
+	v.verifyConcurrently(len(tenants), func(item *verifier, index int) {
+		if ctx.Err() != nil {
+			return
+		}
+		var slotCount int64
+		defer func() { largeSlots.Release(slotCount) }()
+		item.acquireLargeSlot = func() {
+			// After the end of ctx, the tenant's next read fails.
+			if slotCount == 0 && largeSlots.Acquire(ctx, 1) == nil {
+				slotCount = 1
+			}
+		}
+		item.reportBytes = func(byteCount int64) { addProgress(0, byteCount) }
+		err := item.verifyTenant(ctx, tenants[index])
+		if err == nil {
+			err = item.listUnreferenced(ctx, tenants[index])
+		}
+		if err != nil {
+			item.report.addProblem(fmt.Errorf("tenant %q: %w", tenants[index], err))
+		}
+		item.report.TenantCount = 1
+		addProgress(1, 0)
+	})
 }
 
 // verifyOtherAreas loads the roots of the areas for which this package has no check of its own.
