@@ -145,6 +145,7 @@ func (s *server) serveMetricQuery(writer http.ResponseWriter, request *http.Requ
 	if isHeavyPlan(metricRequest.Query.Metric) {
 		admission.MarkHeavy(request.Context())
 	}
+	metricRequest.SkipsCachedResults = request.Header.Get("Cache-Control") == "no-cache"
 	result, err := s.Querier.Metrics.QueryMetric(request.Context(), metricRequest)
 	if err != nil {
 		return err

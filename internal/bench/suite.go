@@ -48,8 +48,8 @@ func (r *run) listWideSearches() (searches []suiteSearch) {
 			}
 			var actual widesuite.Answer
 			err := r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) (err error) {
-				// Each repetition has another range, so that no cached result answers it.
-				actual, err = query.FetchAnswer(ctx, widesuite.Target{Server: getTenantClient(node, 0), RunCommand: runCommand,
+				// Each repetition also has another range, for a server that ignores the request to use no cached result.
+				actual, err = query.FetchAnswer(ctx, widesuite.Target{Server: getTenantClient(node, 0).WithoutCachedResults(), RunCommand: runCommand,
 					IsVictoriaLogs: r.Target.System == SystemVictoriaLogs, IsParsed: r.Target.ParsesMessages,
 					Start: time.Unix(r.firstTimestamp/1e9-int64(1+repetition), 0), End: end})
 				return err

@@ -42,6 +42,7 @@ type Config struct {
 	// reportPartialAnswer is nil unless queries accept partial answers.
 	reportPartialAnswer func(warning string)
 	acceptsEntryLists   bool
+	skipsCachedResults  bool
 }
 
 // Client sends requests for one tenant. It is safe for concurrent use.

@@ -59,6 +59,13 @@ func (c *Client) WithStoredBytes() *Client {
 	return &Client{config}
 }
 
+// WithoutCachedResults returns a Client whose queries the server computes anew.
+func (c *Client) WithoutCachedResults() *Client {
+	config := c.config
+	config.skipsCachedResults = true
+	return &Client{config}
+}
+
 // QueryRange evaluates query in one request. A query.Limit of 0 selects the server's default.
 func (c *Client) QueryRange(ctx context.Context, query Query) (Result, error) {
 	return c.sendQuery(ctx, rangePath, query.getParameters(), nil)
@@ -130,6 +137,9 @@ func (c *Client) sendRead(ctx context.Context, path string, parameters url.Value
 		responseBuffer: buffer,
 		transfer:       transfer,
 		responseHeader: &header,
+	}
+	if c.config.skipsCachedResults {
+		request.Header.Set("Cache-Control", "no-cache")
 	}
 	if c.config.acceptsEntryLists {
 		request.Header.Set("Accept", "application/json, "+entrylist.MediaType)

@@ -63,6 +63,22 @@ func TestRefreshOneStepLaterReadsNoObject(t *testing.T) {
 	}
 }
 
+func TestQueryThatSkipsCachedResultsScansAgain(t *testing.T) {
+	w := newWorldOfObjects(t, time.Minute, 2*time.Minute)
+	for _, text := range []string{`sum(sum_over_time({env="prod"} | logfmt | unwrap n [1h]))`, `sum(count_over_time({env="prod"} |= "n=" [1h]))`} {
+		request := metrics.Request{
+			Tenant: testTenant, Steps: logql.Steps{Start: testRange.Max, End: testRange.Max}, Query: mustSucceed(logql.Parse(text)),
+		}
+		first := mustSucceed(w.queriers[0].Metrics.QueryMetric(t.Context(), request))
+		for _, request.SkipsCachedResults = range []bool{false, true, false} {
+			repeated := mustSucceed(w.queriers[0].Metrics.QueryMetric(t.Context(), request))
+			if (repeated.Statistics.BucketRequests > 0) != request.SkipsCachedResults || fmt.Sprint(repeated.Result) != fmt.Sprint(first.Result) {
+				t.Errorf("%s with SkipsCachedResults=%v returned %+v after %+v", text, request.SkipsCachedResults, repeated, first)
+			}
+		}
+	}
+}
+
 func TestAggregatesOfQueriesThatCallNowFollowTheCurrentTime(t *testing.T) {
 	w := newWorldOfObjects(t, time.Minute)
 	request := metrics.Request{

@@ -48,7 +48,7 @@ func (s *scanTask) mergeCachedAggregates(sectionPartial *logql.Partial) (err err
 	s.sectionPartial = sectionPartial
 	s.task.Sections = slices.DeleteFunc(slices.Clone(s.task.Sections), func(section *snapshot.Section) bool {
 		key, basePane, isCacheable := s.getAggregateKey(section)
-		if err != nil || !isCacheable {
+		if err != nil || !isCacheable || s.parameters.Leaf.SkipsCachedResults {
 			return false
 		}
 		fragment, isCached := s.aggregates.Get(key)

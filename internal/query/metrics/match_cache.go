@@ -59,6 +59,7 @@ func (s *scanTask) countCachedMatches() error {
 	s.task.Sections = nil
 	for index, section := range sections {
 		cached, isCached := s.matchCache.Get(s.getMatchKey(section))
+		isCached = isCached && !s.parameters.Leaf.SkipsCachedResults
 		if hasDeletions := s.task.HasDeletions(section.Key, section.Summary.TimeRange); hasDeletions || !isCached {
 			if !hasDeletions && s.parameters.CachesMatches[index] && s.parameters.Cell.TimeRange.ContainsRange(section.Summary.TimeRange) {
 				s.newMatches[section] = &matchList{}

@@ -73,6 +73,8 @@ type Request struct {
 	Steps logql.Steps
 	// CurrentTime is the value of now in templates, in Unix nanoseconds. The default is the time of the call.
 	CurrentTime int64
+	// SkipsCachedResults makes the workers scan as at the first execution. They still cache their aggregates and matches.
+	SkipsCachedResults bool
 }
 
 // Result is the answer to a Request.
@@ -124,7 +126,7 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 }
 
 func (r *Request) getLeafName(index int) leafName {
-	return leafName{Query: r.Query.GetCanonical(r.CurrentTime), Index: index, Steps: r.Steps}
+	return leafName{Query: r.Query.GetCanonical(r.CurrentTime), Index: index, Steps: r.Steps, SkipsCachedResults: r.SkipsCachedResults}
 }
 
 // evaluateWhole answers request with one scan for each leaf.

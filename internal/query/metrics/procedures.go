@@ -50,6 +50,8 @@ type leafName struct {
 	Filters []metric.SeriesFilter `cbor:"4,keyasint,omitempty"`
 	// IsReduced means that the query runs again in passes if the leaf exceeds its limits.
 	IsReduced bool `cbor:"5,keyasint,omitempty"`
+	// SkipsCachedResults is as in Request.
+	SkipsCachedResults bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (n leafName) parseLeaf() (*logql.Leaf, error) {
