@@ -61,7 +61,7 @@ func (f *runFlags) addScenarioFlags() {
 
 func (f *runFlags) addWorkloadFlags() {
 	set, shape := f.set, &f.config.Workload
-	set.StringVar(&f.presetName, "workload", "mixed", "[varied-]mixed, [varied-]long, [varied-]bulk, wide, small, test-scale or dense; sets the defaults of the next 9 flags")
+	set.StringVar(&f.presetName, "workload", "mixed", "[varied-]mixed, [varied-]long, [varied-]bulk, wide, month, small, test-scale or dense; sets the defaults of the next 9 flags")
 	set.IntVar(&shape.TenantCount, "tenants", 0, "number of tenants")
 	set.Float64Var(&shape.TenantSkew, "tenant-skew", 0, "Zipf exponent of the tenants' sizes")
 	set.IntVar(&shape.StreamCount, "streams", 0, "number of streams")
@@ -210,7 +210,7 @@ func (f *runFlags) applyStageDefaults(config *bench.Config) {
 
 func (f *runFlags) applyPreset(config *bench.Config, preset workload.Preset) {
 	shape, load := &config.Workload, &config.Load
-	shape.Content = preset.Content
+	shape.Content, load.SpansMonth = preset.Content, preset.SpansMonth
 	shape.GeneratorCount = max(1, len(config.GeneratorAddresses))
 	setDefault(f.set, "tenants", &shape.TenantCount, preset.TenantCount)
 	setDefault(f.set, "tenant-skew", &shape.TenantSkew, preset.TenantSkew)

@@ -86,6 +86,16 @@ func TestRunsAgainstCluster(t *testing.T) {
 		expectOutput(t, comparison, "geometric mean")
 	})
 
+	t.Run("month", func(t *testing.T) {
+		t.Parallel()
+		output, err := runBench(t, "--workload", "month", "--lines", "6000", "--lines-per-push", "50", "--attempt-timeout", "1m",
+			"--binary", binary, "--data-dir", t.TempDir(), "--base-port", strconv.Itoa(findBasePort(t)))
+		if err != nil {
+			t.Error(err)
+		}
+		expectOutput(t, output, "p99 by service compacted", "dashboard of 7 days compacted", "first GETs", "6,250 lines compared", "checker 0 violations")
+	})
+
 	for _, verification := range []string{"--verify-totals=false", "--verify-totals"} {
 		t.Run("two generators with "+verification, func(t *testing.T) {
 			t.Parallel()

@@ -78,6 +78,8 @@ type LoadConfig struct {
 	Duration       time.Duration `json:"duration"`
 	// Preload is the length of the backdated traffic, with its burst, that precedes an open loop.
 	Preload time.Duration `json:"preload"`
+	// SpansMonth spreads LineCount lines over the past 30 days, and selects the suite of long ranges.
+	SpansMonth bool `json:"spans_month,omitempty"`
 	// Concurrency is the number of clients in a closed loop.
 	Concurrency int `json:"concurrency"`
 	// StartTime, unless it is zero, delays the load, so that several generators start together.
@@ -202,6 +204,9 @@ func (c *Config) validate() error {
 		return errors.New("the search suite needs a single generator")
 	case c.Workload.Content == workload.ContentWide && (!c.RunsSuite || c.hasSearches() || c.Workload.TenantCount > 1):
 		return errors.New("wide lines need one tenant, no searches during the load, and the search suite, which verifies them")
+	case load.SpansMonth && (target.System != SystemRinglog || len(target.URLs)+len(c.Faults) > 0 || load.Duration > 0 || c.isOpenLoop() ||
+		c.CompactsInBackground || c.SkipsCompaction):
+		return errors.New("the month workload needs a local Ringlog cluster, and takes no duration, rate, fault or compaction flag")
 	case target.ParsesMessages && (target.System != SystemVictoriaLogs || c.Workload.Content != workload.ContentWide):
 		return errors.New("parsing messages needs VictoriaLogs and wide lines")
 	case (c.hasBurst() || load.Preload > 0) && !c.isOpenLoop():

@@ -188,6 +188,15 @@ func (r *Report) printSuite(table io.Writer) {
 			result.First.CPUSeconds*1000, formatMilliseconds(result.Warm.Latency), result.Warm.CPUSeconds*1000)
 	}
 	fmt.Fprintln(table)
+	if !r.Config.Load.SpansMonth {
+		return
+	}
+	fmt.Fprintln(table, "search\tfirst GETs\tfirst MB\twarm GETs\twarm MB")
+	for _, result := range r.Suite {
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%d\t%.1f\n", result.Name,
+			result.First.ReadCount, float64(result.First.ReadBytes)/1e6, result.Warm.ReadCount, float64(result.Warm.ReadBytes)/1e6)
+	}
+	fmt.Fprintln(table)
 }
 
 func (r *Report) printSummary(table io.Writer) {

@@ -117,6 +117,9 @@ type SuiteResult struct {
 type SearchCost struct {
 	Latency    time.Duration `json:"latency"`
 	CPUSeconds float64       `json:"cpu_seconds"`
+	// ReadCount and ReadBytes count the GET requests of all nodes to the bucket. Only LoadConfig.SpansMonth measures them.
+	ReadCount int64 `json:"read_count,omitempty"`
+	ReadBytes int64 `json:"read_bytes,omitempty"`
 }
 
 // CellKey is the finest division of the operations during the load.

@@ -22,6 +22,10 @@ type stage struct {
 }
 
 func (r *run) listStages() (stages []stage) {
+	if r.Load.SpansMonth {
+		return []stage{{name: "load", execute: r.runMonthLoad}, {name: "flush", execute: r.system.flushData},
+			{name: stageCompaction, execute: r.system.compactData, isVerified: true, hasSuite: true}}
+	}
 	isRinglog := r.Target.System == SystemRinglog
 	isVerifiable := r.VerifiesEachStage && isRinglog
 	if r.Load.Preload > 0 {

@@ -29,12 +29,25 @@ type suiteSearch struct {
 	send func(ctx context.Context, o *operation, repetition int) (clientTime time.Duration, err error)
 }
 
-// listWideSearches returns the suite of workload.ContentWide.
-func (r *run) listWideSearches() (searches []suiteSearch) {
+func (r *run) listAcknowledgedPushes() []workload.Push {
 	pushes := make([]workload.Push, r.history.GetMark())
 	for index := range pushes {
 		pushes[index] = r.history.GetAcknowledgedPush(index)
 	}
+	return pushes
+}
+
+func (r *run) checkWideAnswer(o *operation, query widesuite.Query, actual, expected widesuite.Answer) {
+	var violation *checker.Violation
+	if difference := widesuite.CheckAnswer(actual, expected); difference != nil {
+		violation = &checker.Violation{Kind: checker.WrongCount, Detail: difference.Error()}
+	}
+	r.recordCheck(o, client.Query{Expression: query.Name}, violation)
+}
+
+// listWideSearches returns the suite of workload.ContentWide.
+func (r *run) listWideSearches() (searches []suiteSearch) {
+	pushes := r.listAcknowledgedPushes()
 	end := time.Unix(r.toTimestamp(time.Now())/1e9+1, 0)
 	for _, query := range widesuite.ListQueries(r.load, pushes) {
 		if query.IsExport() && r.local == nil {
@@ -57,11 +70,7 @@ func (r *run) listWideSearches() (searches []suiteSearch) {
 			if err != nil {
 				return 0, err
 			}
-			var violation *checker.Violation
-			if difference := widesuite.CheckAnswer(actual, expected); difference != nil {
-				violation = &checker.Violation{Kind: checker.WrongCount, Detail: difference.Error()}
-			}
-			r.recordCheck(o, client.Query{Expression: query.Name}, violation)
+			r.checkWideAnswer(o, query, actual, expected)
 			return clientTime, nil
 		}})
 	}
@@ -125,6 +134,9 @@ func (r *run) listSuiteSearches() ([]suiteSearch, error) {
 // runSuite measures the first execution of each search after stage, and then its repetitions. On compacted data other
 // than wide lines, local servers are restarted before each first execution.
 func (r *run) runSuite(ctx context.Context, stage string) error {
+	if r.Load.SpansMonth {
+		return r.runMonthSuite(ctx)
+	}
 	searches, err := r.listSuiteSearches()
 	if err != nil {
 		return fmt.Errorf("search suite: %w", err)
@@ -136,11 +148,9 @@ func (r *run) runSuite(ctx context.Context, stage string) error {
 	for _, search := range searches {
 		r.Logger.Info("measuring search", "search", search.name)
 		if r.local != nil && state == stateCompacted && r.load.Content != workload.ContentWide {
-			r.local.stopServers()
-			if err := r.local.startServers(ctx, r.nodes[0]); err != nil {
+			if err := r.restartServers(ctx); err != nil {
 				return err
 			}
-			r.monitor.waitUntilIdle(ctx)
 		}
 		first, err := r.measureRepetitions(ctx, search, 0, 0)
 		if err != nil {
@@ -152,6 +162,15 @@ func (r *run) runSuite(ctx context.Context, stage string) error {
 		}
 		r.report.Suite = append(r.report.Suite, SuiteResult{search.name, state, first, warm})
 	}
+	return nil
+}
+
+func (r *run) restartServers(ctx context.Context) error {
+	r.local.stopServers()
+	if err := r.local.startServers(ctx, r.nodes[0]); err != nil {
+		return err
+	}
+	r.monitor.waitUntilIdle(ctx)
 	return nil
 }
 
@@ -172,5 +191,5 @@ func (r *run) measureRepetitions(ctx context.Context, search suiteSearch, firstR
 	}
 	cpuSeconds += sumValues(r.monitor.sampleCPU(ctx).getCPUSince(before))
 	slices.Sort(latencies)
-	return SearchCost{latencies[len(latencies)/2], cpuSeconds / float64(len(latencies))}, nil
+	return SearchCost{Latency: latencies[len(latencies)/2], CPUSeconds: cpuSeconds / float64(len(latencies))}, nil
 }

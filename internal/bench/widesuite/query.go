@@ -20,6 +20,7 @@ const (
 	kindSum kind = iota
 	kindMax
 	kindMean
+	kindQuantile
 	kindLines
 	kindExport
 	kindLabelNames
@@ -32,7 +33,7 @@ type Query struct {
 	Name string
 
 	kind kind
-	// format selects the streams, by workload.Line.GetFormatName.
+	// format selects the streams, by workload.Line.GetFormatName. If it is empty, it selects all.
 	format string
 	// In logQL, $S stands for the selector and $R for the range. logsQL follows the selector.
 	logQL, logsQL string
@@ -108,7 +109,7 @@ func (q Query) selectLines(load *workload.Workload, pushes []workload.Push) iter
 	return func(yield func(workload.Line) bool) {
 		for _, push := range pushes {
 			for line := range load.GetLines(push) {
-				if line.GetFormatName() != q.format {
+				if q.format != "" && line.GetFormatName() != q.format {
 					break // all lines of a push have one format
 				}
 				if (q.selects == nil || q.selects(line)) && !yield(line) {
@@ -119,14 +120,19 @@ func (q Query) selectLines(load *workload.Workload, pushes []workload.Push) iter
 	}
 }
 
+func (q Query) findGroup(line workload.Line) string {
+	if q.getGroup == nil {
+		return ""
+	}
+	return q.getGroup(line)
+}
+
 func (q Query) aggregateLines(lines iter.Seq[workload.Line]) Answer {
 	answer := Answer{}
 	counts := Answer{}
+	samples := map[string][]float64{}
 	for line := range lines {
-		group := ""
-		if q.getGroup != nil {
-			group = q.getGroup(line)
-		}
+		group := q.findGroup(line)
 		value := 1.0
 		if q.getValue != nil {
 			value = float64(q.getValue(line))
@@ -139,6 +145,12 @@ func (q Query) aggregateLines(lines iter.Seq[workload.Line]) Answer {
 		if q.kind == kindMean {
 			counts[group]++
 		}
+		if q.kind == kindQuantile {
+			samples[group] = append(samples[group], value)
+		}
+	}
+	for group, values := range samples {
+		answer[group] = computeQuantile(values)
 	}
 	for group, count := range counts {
 		answer[group] /= count

@@ -23,6 +23,8 @@ type Target struct {
 	// IsParsed means that VictoriaLogs has split the JSON lines into fields.
 	IsVictoriaLogs, IsParsed bool
 	Start, End               time.Time
+	// Step, unless it is 0, makes Ringlog evaluate a metric query for each interval of that length from Start to End.
+	Step time.Duration
 	// RunCommand runs the ringlog program against Server, and returns its output.
 	RunCommand func(ctx context.Context, arguments ...string) ([]byte, error)
 }
@@ -51,6 +53,9 @@ func (q Query) FetchAnswer(ctx context.Context, target Target) (Answer, error) {
 
 // getSelector returns the selector of q. otlpLabel is the server's name for the attribute container.name.
 func (q Query) getSelector(otlpLabel string) string {
+	if q.format == "" {
+		return `{service_name=~".+"}`
+	}
 	if q.format == workload.FormatNameOTLP {
 		return fmt.Sprintf("{%s=%q}", otlpLabel, q.format)
 	}
@@ -65,7 +70,7 @@ func (t Target) fetchBody(ctx context.Context, path string, parameters url.Value
 
 func (q Query) fetchLogQLAnswer(ctx context.Context, target Target) (Answer, error) {
 	expression := strings.NewReplacer("$S", q.getSelector("container_name"),
-		"$R", fmt.Sprintf("[%ds]", target.End.Sub(target.Start)/time.Second)).Replace(q.logQL)
+		"$R", fmt.Sprintf("[%ds]", cmp.Or(target.Step, target.End.Sub(target.Start))/time.Second)).Replace(q.logQL)
 	var result client.Result
 	var err error
 	switch q.kind {
@@ -79,7 +84,12 @@ func (q Query) fetchLogQLAnswer(ctx context.Context, target Target) (Answer, err
 		result, err = target.Server.QueryRange(ctx,
 			client.Query{Expression: expression, Start: target.Start.UnixNano(), End: target.End.UnixNano(), Limit: q.limit})
 	default:
-		result, err = target.Server.QueryInstant(ctx, expression, target.End.UnixNano())
+		if target.Step == 0 {
+			result, err = target.Server.QueryInstant(ctx, expression, target.End.UnixNano())
+		} else {
+			result, err = target.Server.QueryRange(ctx,
+				client.Query{Expression: expression, Start: target.Start.Add(target.Step).UnixNano(), End: target.End.UnixNano(), Step: target.Step})
+		}
 	}
 	answer := Answer{}
 	for _, entry := range result.Entries {
@@ -91,7 +101,11 @@ func (q Query) fetchLogQLAnswer(ctx context.Context, target Target) (Answer, err
 			group += label.Value
 		}
 		for _, sample := range series.Samples {
-			answer[group] += sample.Value
+			key := group
+			if target.Step > 0 {
+				key = formatStepGroup(group, sample.Timestamp)
+			}
+			answer[key] += sample.Value
 		}
 	}
 	return answer, err

@@ -50,6 +50,8 @@ type Preset struct {
 	LinesPerSecond float64
 	// IsWriteOnly turns the default searches of an open loop off, so that its CPU time is that of the write path.
 	IsWriteOnly bool
+	// SpansMonth spreads the lines over the past 30 days.
+	SpansMonth bool
 }
 
 var presets = map[string]Preset{
@@ -61,6 +63,7 @@ var presets = map[string]Preset{
 	"varied-long":  {Config: newConfig(ContentVaried, 300, 230_000, 1500, 120), LineCount: 750_000},
 	"varied-bulk":  {Config: newConfig(ContentVaried, 1, 24, 375, 2500), LineCount: 3_000_000},
 	"wide":         {Config: newConfig(ContentWide, 1, 1000, 650, 1000), LineCount: 4_000_000},
+	"month":        {Config: newConfig(ContentWide, 1, 1000, 650, 250), LineCount: 31_000_000, SpansMonth: true},
 	"small":        {Config: newConfig(ContentVaried, 30_000, 2_250_000, 365, 30), LinesPerSecond: 30_000},
 	"test-scale":   {Config: newConfig(ContentVaried, 300, 3_000_000, 1500, 120), LinesPerSecond: 40_000},
 	// The share of three of the 72 nodes of the production load.
