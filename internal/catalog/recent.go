@@ -95,6 +95,18 @@ func (m *Manifest) announceCommit(ctx context.Context, change Change) {
 	s.peers.SendReceipts(ctx, receipts)
 }
 
+// announceRebuild replaces the copies of the tenant's root. After a rollback of the bucket, their versions may prove nothing.
+func (s *Store) announceRebuild(ctx context.Context, tenant string) error {
+	if s.peers == nil {
+		return nil
+	}
+	rebuilt, err := s.ReadManifest(ctx, tenant)
+	if err == nil {
+		rebuilt.announceCommit(ctx, Change{})
+	}
+	return err
+}
+
 // AnnouncePacks tells the replicas that each section of packs, which is not empty, has all entries of its tenant that inputs have.
 // Recent queries of those tenants then need no manifest after the release of inputs.
 func (s *Store) AnnouncePacks(ctx context.Context, inputs, packs []model.Level0Object) {
@@ -114,6 +126,8 @@ func (s *Store) AnnouncePacks(ctx context.Context, inputs, packs []model.Level0O
 type Requirement struct {
 	MinVersion uint64
 	Marks      Marks
+	// CopyMarks also invalidates a cached copy of a root, but requires no read of the bucket.
+	CopyMarks Marks
 }
 
 // GetRecentManifest returns a manifest that satisfies requirement, or else one that is fresh enough for fallbackMarks. It reads
@@ -138,7 +152,8 @@ func (c *Catalog) GetRecentManifest(ctx context.Context, tenant string, requirem
 
 // getRootCopy caches a copy by the rules for a root from the bucket, so that queries follow compactions and expiries.
 func (c *Catalog) getRootCopy(ctx context.Context, tenant string, requirement Requirement) (*Manifest, error) {
-	key, required := formatRootCopyKey(tenant), c.freshness.observeMarks(tenant, requirement.Marks)
+	key := formatRootCopyKey(tenant)
+	required := max(c.freshness.observeMarks(tenant, requirement.Marks), c.freshness.observeMarks(tenant, requirement.CopyMarks))
 	if cached := c.getCachedRoot(key, required); cached != nil && !c.isExpired(cached) && cached.snapshot.Version >= requirement.MinVersion {
 		return c.newManifest(tenant, cached.snapshot), nil
 	}

@@ -10,10 +10,7 @@ import (
 
 // getRequirement returns the Requirement of listing, which has the responses of each partition of the tenant's read set.
 func (c *Client) getRequirement(listing *Listing, tenant string, minTimestamp int64, responses [][]listResponse) *catalog.Requirement {
-	requirement := &catalog.Requirement{Marks: catalog.Marks{}}
-	if c.retirements.MayHavePublished(listing.Ring, tenant, minTimestamp) {
-		requirement.Marks["ring"] = listing.Ring.Version
-	}
+	requirement := &catalog.Requirement{Marks: catalog.Marks{}, CopyMarks: catalog.Marks{"ring": listing.Ring.Version}}
 	for index, partition := range listing.Ring.GetReadSet(tenant) {
 		// A replica knows only its own releases. One that answers alone may never have held a published record (T25).
 		if len(responses[index]) < model.QuorumSize || listing.PublishedThrough == math.MaxInt64 {
@@ -30,6 +27,10 @@ func (c *Client) getRequirement(listing *Listing, tenant string, minTimestamp in
 				requirement.Marks[fmt.Sprint(partition.ID, "/", response.Listing.Vote.Rank, "/", required.Mark)] = 1
 			}
 		}
+	}
+	// Only the ring version announces a rebuild or the commit of deferred sections, so it applies to every root from the bucket.
+	if c.retirements.MayHavePublished(listing.Ring, tenant, minTimestamp) || len(requirement.Marks) > 0 {
+		requirement.Marks["ring"] = listing.Ring.Version
 	}
 	return requirement
 }
