@@ -45,6 +45,9 @@ On 282 machines without this change, that read added 270 ms, because the proof t
 
 ## What failed
 
+- **Ignoring the ring version hid a rebuild.** An independent test restored a root together with its marker. After `admin rebuild`, recent searches omitted the recovered
+  lines until their cached root expired. The ring version now applies to any root that a mark requires, which costs a GET for each tenant and coordinator, and to cached copies.
+  A holder that misses both a commit with a repeated version and the rebuild still serves its old copy, until the tenant's next commit.
 - **The catch-up misses the targets.** Flushes and rounds saturate the cores just when searches are dearest. The guess that the demotion of long tasks to the scan class
   causes the collapse explains a part of it at most. Untried: pacing the flush of a backlog, and the final encoding to the local disk during the outage.
 - **Waiting for page copies** lengthened the time between the read and the write of a root. With a silent holder, 3 of 1,000 simulated seeds did not finish publishing.
