@@ -13,6 +13,7 @@ import (
 
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/sched/stack"
 	"ringlog/internal/status"
 	"ringlog/internal/version"
 )
@@ -164,6 +165,7 @@ func (s *Server) getHandler(methodID uint16) *handler {
 
 // runBlocking calls reply with the result of h.
 func (s *Server) runBlocking(ctx context.Context, h *handler, request []byte, reply func([]byte, error)) {
+	stack.Grow()
 	response, err := h.blocking(ctx, request)
 	if err != nil && s.lifetime.Err() != nil {
 		// The caller did not cancel, so it must not see the handler's context.Canceled.

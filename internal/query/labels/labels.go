@@ -203,12 +203,15 @@ func collectTrackedValues(ctx context.Context, query *plan.Query, tracker *snaps
 	})
 }
 
+// projectionSpeedup is about the time of a scan of lines over that of a projection, which reads only indexes and keys.
+const projectionSpeedup = 32
+
 // scatterProjection calls collect with the projection of each batch of sources.
 func scatterProjection(
 	ctx context.Context, query *plan.Query, parameters *valueParameters, sources []plan.Source, collect func(indexes []int, result *valueResult) error,
 ) error {
 	return plan.Scatter(ctx, query, plan.Job[valueParameters, valueResult]{
-		Procedure: collectProcedure, Sources: sources,
+		Procedure: collectProcedure, Sources: sources, MinBatchWeight: plan.DefaultMinBatchWeight * projectionSpeedup,
 		Prepare: func([]int, int) *valueParameters { return parameters },
 		Collect: func(indexes []int, _ *valueParameters, result *valueResult) error { return collect(indexes, result) },
 	})

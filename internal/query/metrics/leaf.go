@@ -25,6 +25,8 @@ const (
 	maxUnscheduledBytes = 16 << 10
 	// summarySpeedup is about the time of a count from the heads of an object over that from its summary.
 	summarySpeedup = 16
+	// columnSpeedup is about the time of a scan that rebuilds lines over that of a scan of columns.
+	columnSpeedup = 16
 )
 
 var errBaseReplaced = errors.New("an object of the base has left the manifest")
@@ -134,6 +136,8 @@ func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, scope w
 	minBatchWeight := int64(plan.DefaultMinBatchWeight)
 	if usesSummaries && needsNoHeads(leaf, l.base) {
 		minBatchWeight *= summarySpeedup
+	} else if !usesSummaries && leaf.Pipeline.IsColumnar() {
+		minBatchWeight *= columnSpeedup
 	}
 	return scatterScans(ctx, l.query, plan.Job[scanParameters, scanResult]{
 		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries, MinBatchWeight: minBatchWeight,

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/peer"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
+	"ringlog/internal/sched/stack"
 	"ringlog/internal/status"
 )
 
@@ -130,6 +131,7 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 		},
 	}, func(ctx context.Context, attempt int) (outcomes []*outcome[Parameters, Result], err error) {
 		if attempt == 0 {
+			stack.Grow()
 			defer hasFirstEnded.Store(true)
 			return s.callNode(ctx, planned)
 		}

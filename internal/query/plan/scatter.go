@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/query/wire"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
+	"ringlog/internal/sched/stack"
 )
 
 const (
@@ -107,6 +108,7 @@ func runQueues(ctx context.Context, queues [][]batch, run func(context.Context, 
 	group.SetLimit(maxRunningBatches)
 	for _, queue := range queues {
 		group.Go(func() error {
+			stack.Grow()
 			for _, planned := range queue {
 				if err := run(ctx, planned); err != nil {
 					return err
