@@ -44,7 +44,7 @@ func (f *followTest) publishRecords(partition model.PartitionID) {
 		}
 	}
 	if len(records) > 0 {
-		mustSucceed(f.compactor.PublishRecords(f.t.Context(), partition, records, true))
+		mustSucceed(0, f.compactor.PublishRecords(f.t.Context(), partition, records, true))
 	}
 	f.withLock(func() {
 		for _, record := range records {

@@ -34,8 +34,7 @@ type Environment interface {
 	// Publish adds objects to their tenants' manifests.
 	Publish(objects []model.Level0Object, done func(error))
 	// PublishRecords adds records of one tenant to its manifest in the next round, which isUrgent starts early.
-	// With prefersLevel0, the round has declined them.
-	PublishRecords(records []*Record, isUrgent bool, done func(prefersLevel0 bool, _ error))
+	PublishRecords(records []*Record, isUrgent bool, done func(error))
 	// ListUnpublished finds the partition's unpublished level-0 objects in the bucket.
 	ListUnpublished(done func([]model.Level0Object, error))
 	// FindLatestTimestamp finds the latest timestamp in the manifests of the tenants whose read set has the partition.

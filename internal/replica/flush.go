@@ -133,7 +133,8 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 			return
 		}
 		if err != nil {
-			finish(false)
+			// A flush also fails if a round has released one of its records. Peers would take a failing replica's offered records too.
+			finish(batch[0].isLarge && r.state.selectUnpublished(notice.Covers).Len() < len(batch))
 			return
 		}
 		notice.Object = object

@@ -13,7 +13,7 @@ import (
 // it does the records of a notice, so it drops nothing that a manifest does not cover (I5).
 //
 // A round needs the tenant's owner and its manifest, and a flush needs neither. So a tenant falls back to level 0 for a while if
-// its rounds fail, lag or decline its records. The summaries name such tenants, so that the replicas can take turns at those flushes.
+// its rounds fail or lag. The summaries name such tenants, so that the replicas can take turns at those flushes.
 // A replica that disagrees only causes a copy, which the next round omits.
 
 const (
@@ -23,9 +23,7 @@ const (
 	maxOfferedFlushes = 16
 	// maxTailLag is the age of an unread record from which a live tail counts as behind.
 	maxTailLag = time.Second
-	// A tenant uses level 0 for failureFallbackTime after a failed offer, for sparseFallbackTime if a round finds that it would
-	// be stored better that way, and for fallbackTime after any other cause.
-	sparseFallbackTime  = 10 * time.Minute
+	// A tenant uses level 0 for failureFallbackTime after a failed offer, and for fallbackTime after any other cause.
 	fallbackTime        = 10 * time.Second
 	failureFallbackTime = 30 * time.Second
 )
@@ -158,13 +156,11 @@ func (r *Replica) startOffer(tenant string, batch *offerBatch) {
 		record.hasUrgentOffer = batch.isUrgent
 	}
 	r.offeredIDs = r.offeredIDs.Union(ids)
-	r.environment.PublishRecords(batch.records, batch.isUrgent, func(prefersLevel0 bool, err error) {
+	r.environment.PublishRecords(batch.records, batch.isUrgent, func(err error) {
 		r.offeredIDs = r.offeredIDs.Subtract(ids)
-		if prefersLevel0 {
-			r.startFallback(tenant, r.environment.Now().Add(sparseFallbackTime))
-		} else if err == nil {
+		if err == nil {
 			r.markRecordsPublished(batch.records, ids)
-		} else {
+		} else if len(ids.Intersect(r.recordIDs)) > 0 { // An offer also fails if another one has just released its records.
 			r.startFallback(tenant, r.environment.Now().Add(failureFallbackTime))
 			r.isSummaryDue = true
 		}

@@ -29,7 +29,7 @@ func TestOfferedRecordsAreHeldUntilTheirRoundCommits(t *testing.T) {
 	p.requireOfferCounts(1, 0)
 	p.requireHoldings(allRanks, 1, 0)
 	previousMark := p.nodes[2].List(testTenant, model.AllTime).PublishMark
-	p.offers[0].done(false, nil)
+	p.offers[0].done(nil)
 	p.runEvents()
 	p.requireHoldings(allRanks, 0, 0)
 	if listing := p.nodes[2].List(testTenant, model.AllTime); listing.PublishedThrough < testRange.Max || listing.PublishMark <= previousMark {
@@ -45,7 +45,7 @@ func TestRequestedRecordIsOfferedAgainOnce(t *testing.T) {
 	p.runFor(largeFlushAge)
 	p.requireOfferCounts(2, 0)
 	requireEqualSlices(t, "the urgency of the offers and the completion", []bool{p.offers[0].isUrgent, p.offers[1].isUrgent, isDone}, false, true, false)
-	p.offers[1].done(false, nil)
+	p.offers[1].done(nil)
 	p.runEvents()
 	requireEqualSlices(t, "the completions", []bool{isDone}, true)
 }
@@ -61,8 +61,7 @@ func TestNextReplicaRepeatsTheOfferOfADeadOne(t *testing.T) {
 
 func TestLargeTenantFallsBackToLevel0(t *testing.T) {
 	for name, causeFallback := range map[string]func(p *testPartition){
-		"failed offer": func(p *testPartition) { p.offers[0].done(false, errInjected) },
-		"sparse round": func(p *testPartition) { p.offers[0].done(true, nil) },
+		"failed offer": func(p *testPartition) { p.offers[0].done(errInjected) },
 		"full disk":    func(p *testPartition) { p.nodes[2].FallBackToLevel0() },
 		"late round":   func(p *testPartition) { p.runFor(maxOfferDelay) },
 		"lagging tail": func(p *testPartition) { p.nodes[1].ObserveTail(testTenant, nil) },
@@ -83,7 +82,7 @@ func TestLargeTenantFallsBackToLevel0(t *testing.T) {
 func TestOffersResumeAfterAFallback(t *testing.T) {
 	p := newOfferingPartition(t)
 	p.runFor(largeFlushAge)
-	p.offers[0].done(false, errInjected)
+	p.offers[0].done(errInjected)
 	p.runFor(failureFallbackTime + time.Second)
 	p.appendRecord(allRanks...)
 	p.runFor(largeFlushAge)
@@ -106,10 +105,15 @@ func TestStopDoesNotWaitForARound(t *testing.T) {
 	}
 }
 
-func TestI5DeclinedRecordsAreKept(t *testing.T) {
+func TestFlushOfRecordsThatARoundHasReleasedIsNoFailure(t *testing.T) {
 	p := newOfferingPartition(t)
 	p.runFor(3 * time.Second)
-	p.offers[0].done(true, nil)
+	node := p.nodes[0]
+	node.isBucketDown = true
+	node.flushHeldRecords(node.GetRecordIDs())
+	p.offers[0].done(nil)
 	p.runEvents()
-	p.requireHoldings(allRanks, 1, 0)
+	if node.flusher.hasFailed() {
+		t.Error("the flusher counts as failing, expected no failure")
+	}
 }

@@ -86,7 +86,7 @@ func TestI13PartsOfRecordsShareNoEntry(t *testing.T) {
 	s := newConfiguredTrap(t, 3, func(w *world) {
 		w.policy.OfferAge, w.largeRecordRate, w.roundPartBytes, w.roundInterval = time.Second, 1, 1, 20*time.Second
 	})
-	s.writeEntry(s.client, s.partition) // The first part is committed by itself, as a trial.
+	s.writeEntry(s.client, s.partition)
 	e := s.addEntry("a")
 	resent := s.newLaterCopy(e)
 	resent.batchSpan = time.Second
@@ -96,6 +96,20 @@ func TestI13PartsOfRecordsShareNoEntry(t *testing.T) {
 	s.requireEntryCounts(2, 1) // The part of the resend is first, so the original is an earlier copy (T11).
 	s.startCompaction(s.a)()
 	s.requireEntryCounts(2, 0)
+}
+
+// The owner knows the digest of each copy after the first round.
+func TestT11RoundOfRecordsOmitsOnlyLaterResends(t *testing.T) {
+	s := newRecordTrap(t)
+	e := s.addEntry("a")
+	for _, resent := range []*entry{s.newLaterCopy(e), s.newLaterCopy(e)} {
+		s.writeTo(s.partition, resent)
+		s.waitForRelease()
+		s.requireEntryCounts(1, 0)
+	}
+	s.writeTo(s.partition, e)
+	s.waitForRelease()
+	s.requireEntryCounts(1, 1)
 }
 
 // A publishes a record, and loses its disk before a peer has heard of that.

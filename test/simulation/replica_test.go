@@ -257,12 +257,12 @@ func (r *nodeReplica) Publish(objects []model.Level0Object, done func(error)) {
 	r.node.startStorageJob(func() { done(r.node.storage.Publish(context.Background(), objects)) })
 }
 
-func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, done func(bool, error)) {
+func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
 	r.node.world.publicationCount++
 	r.node.startStorageJob(func() {
-		prefersLevel0, err := r.node.storage.PublishRecords(context.Background(), r.members.ID, records, isUrgent)
-		r.node.world.countEvent(map[bool]string{true: "a round publishes records", false: "an offer of records fails"}[err == nil && !prefersLevel0])
-		done(prefersLevel0, err)
+		err := r.node.storage.PublishRecords(context.Background(), r.members.ID, records, isUrgent)
+		r.node.world.countEvent(map[bool]string{true: "a round publishes records", false: "an offer of records fails"}[err == nil])
+		done(err)
 	})
 }
 

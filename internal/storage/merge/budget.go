@@ -126,7 +126,7 @@ func estimateDecodedBytes(section model.Section) int64 {
 func estimateInputMemory(input Input, readAheadBytes int64) (size int64) {
 	for _, stored := range input {
 		if stored.Records != nil {
-			return sumRecordMemory(stored.Records)
+			return estimateSorterMemory(stored.Summary.RawBytes, stored.Summary.EntryCount) + min(stored.Summary.Length, parallelRecordReads*recordReadBytes)
 		}
 		section := stored.Summary
 		decodedBytes := min(estimateDecodedBytes(section), 2*int64(getFormatOptions(stored.IsDense).BlockBytes))

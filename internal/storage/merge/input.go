@@ -23,8 +23,9 @@ type Section struct {
 	// IsJoined and IsPublishedOnTime are those of a tenant object.
 	IsJoined          bool `cbor:"5,keyasint,omitempty"`
 	IsPublishedOnTime bool `cbor:"6,keyasint,omitempty"`
-	// Records, if not nil, holds the entries instead of an object, and Summary only has their totals.
-	Records []Record `cbor:"20,keyasint,omitempty"`
+	// Records, if not nil, holds the entries instead of an object, and Summary only estimates the totals of those in keyRange.
+	Records  []Record `cbor:"20,keyasint,omitempty"`
+	keyRange block.KeyRange
 	// minKey and maxKey bound the stream keys of a tenant object. They are nil for a level-0 section.
 	minKey, maxKey []byte
 	// Data holds the whole section if it has been prefetched.

@@ -87,14 +87,22 @@ func (m *localMerge) writeOutputs(ctx context.Context, tenant string, allocation
 
 func (m *localMerge) openInputs(ctx context.Context, timeRange model.TimeRange) (sources []block.Source, err error) {
 	err = m.slot.RunBlocking(ctx, func() (err error) {
-		if m.readsRecords() {
-			sources, err = m.openRecords(ctx, m.Inputs[0][0].Records)
-		} else {
-			sources, err = m.reader.openInputs(ctx, m.Inputs, timeRange)
-		}
+		sources, err = m.reader.openInputs(ctx, m.Inputs, timeRange)
 		return err
 	})
 	return sources, err
+}
+
+// openEntries returns the merged entries of the inputs in timeRange. The caller closes the result unless there is an error.
+func (m *localMerge) openEntries(ctx context.Context, timeRange model.TimeRange) (runIterator, error) {
+	if m.readsRecords() {
+		return m.sortRecords(ctx, timeRange)
+	}
+	sources, err := m.openInputs(ctx, timeRange)
+	if err != nil {
+		return nil, err
+	}
+	return block.Merge(sources, m.getScanOptions(timeRange)), nil
 }
 
 func (m *localMerge) getScanOptions(timeRange model.TimeRange) block.ScanOptions {

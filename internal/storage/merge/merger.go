@@ -105,8 +105,10 @@ type Output struct {
 	DuplicateCount int64            `cbor:"2,keyasint"`
 	// SharedHashes holds a hash of each entry that a part has written within its SharedRanges.
 	SharedHashes []byte `cbor:"20,keyasint,omitempty"`
-	// SparseEntryCount counts the entries of the streams or services of which their part had little.
-	SparseEntryCount int64 `cbor:"21,keyasint,omitempty"`
+	// CopyHolders holds the probed objects that may have an entry which the merge has omitted.
+	CopyHolders []catalog.Object `cbor:"21,keyasint,omitempty"`
+	// PartHolders holds the Objects and the CopyHolders of each part.
+	PartHolders [][]catalog.Object `cbor:"-"`
 	// RepeatingIDs names the objects of a round that are unchecked because they may repeat an entry of its checked ones.
 	RepeatingIDs []catalog.ObjectID `cbor:"-"`
 }

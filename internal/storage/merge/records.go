@@ -1,10 +1,11 @@
 package merge
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
-	"maps"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -14,79 +15,21 @@ import (
 	"ringlog/internal/model"
 )
 
-// A round may read records from their replicas instead of level-0 sections. A record has many streams, so parts by key range
-// would each decode every record. Each part therefore takes whole records that are neighbors in time.
+// A round may read records from their replicas instead of level-0 sections; record_plan.go divides them among its parts.
 //
-// Such parts overlap, so two of them may have copies of one entry. A resent record has the time range of its original, and normally
-// joins its part. For all other copies, each part returns a hash of every entry that another part could have, and a part that
-// repeats a hash is left unchecked (I13).
-
-// Record describes a record that the replicas of a partition hold.
-type Record struct {
-	_                          struct{} `cbor:",toarray"`
-	Partition                  model.PartitionID
-	Writer                     model.Incarnation
-	Sequence                   uint64
-	MinTime, MaxTime           int64
-	EntryCount, RawBytes, Size uint32
-}
-
-// GetID returns the ID of the record within its partition.
-func (r *Record) GetID() model.ID { return model.ID{Writer: r.Writer, Sequence: r.Sequence} }
+// Such parts overlap, so two of them may have copies of one entry. Each part therefore returns a hash of every entry that another
+// part could have, and a part that repeats a hash is left unchecked (I13).
 
 // ReadRecordsFunc returns the payloads of records of one partition, in the order of ids.
 type ReadRecordsFunc func(ctx context.Context, partition model.PartitionID, ids []model.ID) ([][]byte, error)
 
-// recordsPerRead divides the records of a part among concurrent requests.
-const recordsPerRead = 128
-
-func compareTimeRanges(a, b Record) int {
-	return cmp.Or(cmp.Compare(a.MaxTime, b.MaxTime), cmp.Compare(a.MinTime, b.MinTime))
-}
-
-// estimateMemory returns the memory of the record as an input of a merge, which decodes one of its blocks at a time.
-func (r *Record) estimateMemory() int64 {
-	decodedBytes := int64(r.RawBytes) + int64(r.EntryCount)*decodedEntryBytes/2
-	return InputOverheadBytes + int64(r.Size) + min(decodedBytes, 2*int64(block.FastOptions.BlockBytes))
-}
-
-func sumRecordMemory(records []Record) (size int64) {
-	for index := range records {
-		size += records[index].estimateMemory()
-	}
-	return size
-}
-
-// getRecordPartBytes returns the memory of the records of one part.
-func (b *Budget) getRecordPartBytes() int64 { return min(b.MergeBytes*3/4, 2*b.RoundPartBytes) }
-
-// CountRecordParts returns how many parts records fill.
-func (b *Budget) CountRecordParts(records []Record) float64 {
-	return float64(sumRecordMemory(records)) / float64(b.getRecordPartBytes())
-}
-
-// DivideRecords returns the inputs of a round, one for each of its parts. It reorders records.
-func (b *Budget) DivideRecords(tenant string, records []Record) (inputs []Input) {
-	slices.SortStableFunc(records, compareTimeRanges)
-	maxBytes, totalBytes := b.getRecordPartBytes(), sumRecordMemory(records)
-	targetBytes := totalBytes / (totalBytes/maxBytes + 1)
-	for len(records) > 0 {
-		summary := model.Section{Tenant: tenant, TimeRange: model.EmptyTimeRange}
-		count, size := 0, int64(0)
-		for _, record := range records {
-			if size > targetBytes && (compareTimeRanges(records[count-1], record) != 0 || size > maxBytes+maxBytes/8) {
-				break
-			}
-			count, size = count+1, size+record.estimateMemory()
-			summary.TimeRange = summary.TimeRange.Union(model.TimeRange{Min: record.MinTime, Max: record.MaxTime})
-			summary.Length += int64(record.Size)
-			summary.EntryCount += int64(record.EntryCount)
-			summary.RawBytes += int64(record.RawBytes)
-		}
-		inputs, records = append(inputs, Input{{Summary: summary, Records: records[:count]}}), records[count:]
-	}
-	return inputs
-}
+const (
+	// A part makes parallelRecordReads requests of about recordReadBytes at once.
+	recordReadBytes     = 2 << 20
+	parallelRecordReads = 4
+	// A part fails at maxEstimateError times its estimated memory, which follows from samples. Its records are then flushed.
+	maxEstimateError = 3
+)
 
 // readsRecords reports whether the inputs of job are from DivideRecords.
 func (job *Job) readsRecords() bool { return job.Inputs[0][0].Records != nil }
@@ -95,11 +38,12 @@ func (job *Job) readsRecords() bool { return job.Inputs[0][0].Records != nil }
 func (m *Merger) writeRecordRound(ctx context.Context, job Job) (Output, error) {
 	parts := make([]Part, len(job.Inputs))
 	for index, input := range job.Inputs {
-		single, timeRange := job, input[0].Summary.TimeRange
-		single.Inputs, single.probed = []Input{input}, selectObjects(job.probed, block.KeyRange{}, timeRange)
-		parts[index] = newParts(single, []mergeCell{{timeRange: model.AllTime}})[0]
+		single, own := job, &input[0]
+		single.Inputs, single.probed = []Input{input}, selectObjects(job.probed, own.keyRange, own.Summary.TimeRange)
+		parts[index] = newParts(single, []mergeCell{{own.keyRange, model.AllTime}})[0]
 		for otherIndex, other := range job.Inputs {
-			if shared := timeRange.Intersect(other[0].Summary.TimeRange); otherIndex != index && !shared.IsEmpty() {
+			shared := own.Summary.TimeRange.Intersect(other[0].Summary.TimeRange)
+			if otherIndex != index && !shared.IsEmpty() && !precedesRange(own.keyRange, other[0].keyRange) && !precedesRange(other[0].keyRange, own.keyRange) {
 				parts[index].SharedRanges = append(parts[index].SharedRanges, shared)
 			}
 		}
@@ -108,31 +52,62 @@ func (m *Merger) writeRecordRound(ctx context.Context, job Job) (Output, error) 
 	return builders.runParts(ctx, job.Transaction, parts)
 }
 
-// openRecords returns a source for each of records.
-func (m *localMerge) openRecords(ctx context.Context, records []Record) ([]block.Source, error) {
-	idsByPartition := map[model.PartitionID][]model.ID{}
+// precedesRange reports whether all keys of a are less than those of b.
+func precedesRange(a, b block.KeyRange) bool {
+	return len(a.To) > 0 && bytes.Compare(a.To, b.From) <= 0
+}
+
+// countLeadingRecords returns how many records of the partition of the first one reach maxBytes, or else precede another partition.
+func countLeadingRecords(records []Record, maxBytes int64) (count int) {
+	for ; count < len(records) && maxBytes > 0 && records[count].Partition == records[0].Partition; count++ {
+		maxBytes -= int64(records[count].Size) + InputOverheadBytes
+	}
+	return count
+}
+
+// readPayloads reads records of one partition.
+func (m *Merger) readPayloads(ctx context.Context, records []Record) ([][]byte, error) {
+	ids := make([]model.ID, len(records))
 	for index := range records {
-		idsByPartition[records[index].Partition] = append(idsByPartition[records[index].Partition], records[index].GetID())
+		ids[index] = records[index].GetID()
 	}
-	type request struct {
-		partition model.PartitionID
-		ids       []model.ID
+	return m.config.ReadRecords(ctx, records[0].Partition, ids)
+}
+
+// sortRecords returns the entries of the part's records in timeRange. The caller closes the result.
+func (m *localMerge) sortRecords(ctx context.Context, timeRange model.TimeRange) (*recordSorter, error) {
+	input := &m.Inputs[0][0]
+	var requests [][]Record
+	records := slices.SortedStableFunc(slices.Values(input.Records), func(a, b Record) int { return cmp.Compare(a.Partition, b.Partition) })
+	for len(records) > 0 {
+		count := countLeadingRecords(records, min(recordReadBytes, m.budget.MergeBytes/(8*parallelRecordReads)))
+		requests, records = append(requests, records[:count]), records[count:]
 	}
-	var requests []request
-	for _, partition := range slices.Sorted(maps.Keys(idsByPartition)) {
-		for ids := range slices.Chunk(idsByPartition[partition], recordsPerRead) {
-			requests = append(requests, request{partition, ids})
+	maxBytes := maxEstimateError*estimateSorterMemory(input.Summary.RawBytes, input.Summary.EntryCount) + m.budget.MergeBytes/4
+	sorter := newRecordSorter(input.Summary.EntryCount + input.Summary.EntryCount/8)
+	scanner := block.NewScanner(m.getScanOptions(timeRange))
+	defer scanner.Close()
+	for batch := range slices.Chunk(requests, parallelRecordReads) {
+		payloads := make([][][]byte, len(batch))
+		if err := m.slot.RunBlocking(ctx, func() error {
+			return m.environment.RunUntilError(ctx, len(batch), len(batch), func(ctx context.Context, index int) (err error) {
+				payloads[index], err = m.readPayloads(ctx, batch[index])
+				return err
+			})
+		}); err != nil {
+			return nil, err
+		}
+		for _, payload := range slices.Concat(payloads...) {
+			if err := cmp.Or(scanner.ScanRecord(payload, sorter.addRows), m.slot.Checkpoint(ctx)); err != nil {
+				return nil, err
+			}
+			if sorter.memoryBytes > maxBytes {
+				return nil, fmt.Errorf("the entries of a part take over %d bytes, and the limit is %d", sorter.memoryBytes, maxBytes)
+			}
 		}
 	}
-	sources := make([][]block.Source, len(requests))
-	err := m.environment.RunUntilError(ctx, len(requests), MaxParallelReads, func(ctx context.Context, index int) error {
-		payloads, err := m.config.ReadRecords(ctx, requests[index].partition, requests[index].ids)
-		for _, payload := range payloads {
-			sources[index] = append(sources[index], block.NewRecordSource(payload))
-		}
-		return err
-	})
-	return slices.Concat(sources...), err
+	sorter.sortStreams()
+	return sorter, nil
 }
 
 // entryHashBytes is the size of an element of Output.SharedHashes.
@@ -152,7 +127,11 @@ func appendSharedHashes(dst []byte, run model.Run, sharedRanges []model.TimeRang
 
 // uncheckRepeatingParts clears IsChecked in each output that has a hash of an earlier checked one, and returns those objects.
 func uncheckRepeatingParts(outputs []Output) (uncheckedIDs []catalog.ObjectID) {
-	isChecked := map[[entryHashBytes]byte]bool{}
+	hashCount := 0
+	for _, output := range outputs {
+		hashCount += len(output.SharedHashes) / entryHashBytes
+	}
+	isChecked := make(map[[entryHashBytes]byte]bool, hashCount)
 	for _, output := range outputs {
 		hasCopy := false
 		for hash := range slices.Chunk(output.SharedHashes, entryHashBytes) {

@@ -50,11 +50,15 @@ type Footer struct {
 }
 
 // ReadTenantFooter is ReadFooter for an object that may have a summary. It verifies the checksum of that.
-func ReadTenantFooter(ctx context.Context, source bucket.Bucket, key string, size int64) (footer Footer, err error) {
+func ReadTenantFooter(ctx context.Context, source bucket.Bucket, key string, size int64) (Footer, error) {
+	return readTenantFooter(NewBucketReader(ctx, source, key), key, size)
+}
+
+func readTenantFooter(read block.ReadFunc, key string, size int64) (footer Footer, err error) {
 	var trailer [summaryTrailerBytes]byte
 	trailerOffset := size - int64(len(trailer))
 	if trailerOffset >= 0 {
-		if err := source.ReadRange(ctx, key, trailerOffset, trailer[:]); err != nil {
+		if err := read(trailerOffset, trailer[:]); err != nil {
 			return footer, err
 		}
 	}
@@ -63,15 +67,17 @@ func ReadTenantFooter(ctx context.Context, source bucket.Bucket, key string, siz
 	if (footer.IsJoined || string(trailer[8:]) == sortedMagic) && length <= trailerOffset {
 		size = trailerOffset - length
 		stored := make([]byte, length)
-		if err := source.ReadRange(ctx, key, size, stored); err != nil {
+		if err := read(size, stored); err != nil {
 			return footer, err
 		}
 		if envelope.Checksum(stored) != binary.LittleEndian.Uint32(trailer[4:]) {
 			return footer, fmt.Errorf("object %s: %w: the checksum of its summary is wrong", key, block.ErrCorrupt)
 		}
 	}
-	footer.Sections, err = ReadFooter(ctx, source, key, size)
-	return footer, err
+	if footer.Sections, err = block.ReadSections(size, read); err != nil {
+		return footer, fmt.Errorf("object %s: %w", key, err)
+	}
+	return footer, nil
 }
 
 // DescribeBlocks sets the key bounds, IsDense and Rollup of object from its index.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -96,18 +95,13 @@ func (m *localMerge) writeWindows(ctx context.Context) error {
 // timeRange.
 func (w *windowWriter) runPass(ctx context.Context, timeRange model.TimeRange, isSelected func(window model.TimeRange) bool,
 ) (duplicateCount int64, err error) {
-	sources, err := w.openInputs(ctx, timeRange)
+	entries, err := w.openEntries(ctx, timeRange)
 	if err != nil {
 		return 0, err
 	}
-	entries := block.Merge(sources, w.getScanOptions(timeRange))
 	defer entries.Close()
 	w.probes = nil
-	var density densityMeter
 	for entries.Next() {
-		if w.readsRecords() {
-			w.output.SparseEntryCount = density.addRun(entries.Run(), w.budget)
-		}
 		for run := w.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
 			window := w.windows.getWindow(run.Entries[0].Timestamp)
 			count := sort.Search(len(run.Entries), func(index int) bool { return run.Entries[index].Timestamp > window.Max })
@@ -171,17 +165,14 @@ func (w *windowWriter) verifyProbedObject(ctx context.Context, key string) error
 		return nil
 	}
 	object := &w.probed[slices.IndexFunc(w.probed, func(object catalog.Object) bool { return object.Key() == key })]
-	err := w.slot.RunBlocking(ctx, func() error {
-		if _, err := ReadTenantFooter(ctx, w.store.Bucket(), key, object.Size); err != nil {
-			return err
-		}
-		if err := block.VerifySection(object.Section, NewBucketReader(ctx, w.store.Bucket(), key)); err != nil {
-			return fmt.Errorf("object %s: %w", key, err)
-		}
-		return nil
-	})
-	w.verifiedKeys[key] = err == nil
-	return err
+	if err := w.slot.RunBlocking(ctx, func() error { return w.verifyObject(ctx, object) }); err != nil {
+		return err
+	}
+	w.verifiedKeys[key] = true
+	if w.readsRecords() {
+		w.output.CopyHolders = append(w.output.CopyHolders, *object)
+	}
+	return nil
 }
 
 func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *windowProbe {

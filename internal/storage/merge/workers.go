@@ -36,6 +36,8 @@ type Part struct {
 	Edges     streamEdges `cbor:"10,keyasint,omitzero"`
 	// SharedRanges holds the timestamps that other parts with the same keys may have.
 	SharedRanges []model.TimeRange `cbor:"20,keyasint,omitempty"`
+	// Verified, if not nil, replaces all other fields. The part then only checks the checksums of that object.
+	Verified *catalog.Object `cbor:"21,keyasint,omitempty"`
 }
 
 // newParts returns a part of job for each cell.
@@ -53,6 +55,9 @@ func newParts(job Job, cells []mergeCell) (parts []Part) {
 // RunPart runs part on this node. Once it has returned an output, it never deletes those objects: the caller
 // commits or deletes them, and garbage collection finds them if the reply is lost.
 func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
+	if part.Verified != nil {
+		return Output{}, m.verifyObject(ctx, part.Verified)
+	}
 	job := Job{
 		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class, Operation: part.Operation,
 		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows, edges: part.Edges,
@@ -153,7 +158,7 @@ func (m *Merger) runParts(ctx context.Context, transaction *catalog.Transaction,
 	for _, output := range outputs {
 		total.Objects = append(total.Objects, output.Objects...)
 		total.DuplicateCount += output.DuplicateCount
-		total.SparseEntryCount += output.SparseEntryCount
+		total.PartHolders = append(total.PartHolders, slices.Concat(output.Objects, output.CopyHolders))
 	}
 	if err != nil {
 		m.discardObjects(ctx, total.Objects)

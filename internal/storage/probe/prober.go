@@ -126,7 +126,7 @@ func (p *Prober) findCopies(runs []model.Run) ([][]Result, error) {
 	if len(objects) == 0 {
 		return results, nil
 	}
-	// orders holds, for each run with a candidate, the indexes of its entries in the order of compareIdentities.
+	// orders holds, for each run with a candidate, the indexes of its entries in the order of CompareIdentities.
 	orders := make([][]int, len(runs))
 	return results, p.find(objects, runs, func(object *catalog.Object, storedRuns []model.Run) {
 		for _, stored := range storedRuns {
@@ -154,8 +154,8 @@ func newStream(run model.Run) Stream {
 	return Stream{run.Key, fingerprints}
 }
 
-// compareIdentities returns 0 exactly if model.Entry.HasSameIdentity holds.
-func compareIdentities(a, b *model.Entry) int {
+// CompareIdentities returns 0 exactly if model.Entry.HasSameIdentity holds.
+func CompareIdentities(a, b *model.Entry) int {
 	order := cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Occurrence, b.Occurrence))
 	if order != 0 {
 		return order
@@ -168,14 +168,14 @@ func sortByIdentity(entries []model.Entry) []int {
 	for index := range order {
 		order[index] = index
 	}
-	slices.SortFunc(order, func(a, b int) int { return compareIdentities(&entries[a], &entries[b]) })
+	slices.SortFunc(order, func(a, b int) int { return CompareIdentities(&entries[a], &entries[b]) })
 	return order
 }
 
 // markCopy sets the result of the element of entries that is a copy of stored, an entry of object, and reports whether there is one.
 func markCopy(object *catalog.Object, stored model.Entry, entries []model.Entry, order []int, results []Result) bool {
 	position, isFound := slices.BinarySearchFunc(order, &stored, func(index int, stored *model.Entry) int {
-		return compareIdentities(&entries[index], stored)
+		return CompareIdentities(&entries[index], stored)
 	})
 	if !isFound {
 		return false

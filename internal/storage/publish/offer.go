@@ -26,17 +26,15 @@ type Offer struct {
 	// IsUrgent starts the round without waiting for more offers.
 	IsUrgent bool `cbor:"3,keyasint,omitempty"`
 	// Records are of Tenant.
-	Tenant  string         `cbor:"4,keyasint,omitempty"`
-	Records []merge.Record `cbor:"5,keyasint,omitempty"`
+	Tenant  string                `cbor:"4,keyasint,omitempty"`
+	Records []merge.OfferedRecord `cbor:"5,keyasint,omitempty"`
 }
 
 // OfferResult is the reply to an Offer. Every section that it does not name is committed.
 type OfferResult struct {
 	Failed  catalog.Level0Set `cbor:"1,keyasint,omitempty"`
 	Message string            `cbor:"2,keyasint,omitempty"`
-	// PrefersLevel0 means that the round has declined the records, because its parts would be sparse.
-	PrefersLevel0 bool `cbor:"4,keyasint,omitempty"`
-	// RecordFailure is empty if all records are committed or declined.
+	// RecordFailure is empty if all records are committed.
 	RecordFailure string `cbor:"3,keyasint,omitempty"`
 }
 

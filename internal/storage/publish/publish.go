@@ -62,6 +62,7 @@ type Publisher struct {
 	environment catalog.Environment
 	budget      *merge.Budget
 	rounds      roundQueues
+	resends     resendHistory
 	ledgers     ledgerBatches
 }
 

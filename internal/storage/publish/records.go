@@ -18,25 +18,28 @@ import (
 // maxRootRecordRanges bounds the ID ranges of one partition in a root. Each restart of a distributor adds one.
 const maxRootRecordRanges = 64
 
-// PublishRecords succeeds once a round has committed records, which are of one tenant, or has declined them with prefersLevel0.
-func (p *Publisher) PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool,
-) (prefersLevel0 bool, _ error) {
-	offer := Offer{Tenant: records[0].Tenant, Records: make([]merge.Record, len(records)), IsUrgent: isUrgent}
+// PublishRecords succeeds once a round has committed records, which are of one tenant.
+func (p *Publisher) PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool) (err error) {
+	headers := make([]merge.Record, len(records))
 	for index, record := range records {
-		offer.Records[index] = merge.Record{
+		headers[index] = merge.Record{
 			Partition: partition, Writer: record.ID.Writer, Sequence: record.ID.Sequence, MinTime: record.TimeRange.Min,
 			MaxTime: record.TimeRange.Max, EntryCount: record.EntryCount, RawBytes: record.RawBytes, Size: record.Size,
 		}
 	}
+	offer := Offer{Tenant: records[0].Tenant, IsUrgent: isUrgent}
+	if offer.Records, err = p.config.Merger.DescribeRecords(ctx, offer.Tenant, headers); err != nil {
+		return err
+	}
 	result, err := p.config.SendOffer(ctx, p.config.ListOwners(offer.Tenant, 1)[0], offer)
 	if err == nil && result.RecordFailure != "" {
-		return false, errors.New(result.RecordFailure)
+		return errors.New(result.RecordFailure)
 	}
-	return result.PrefersLevel0, err
+	return err
 }
 
 // listOfferedRecords returns each record of offers once.
-func listOfferedRecords(offers []*queuedOffer) (records []merge.Record) {
+func listOfferedRecords(offers []*queuedOffer) (records []merge.OfferedRecord) {
 	listed := catalog.Level0Set{}
 	for _, offer := range offers {
 		for _, record := range offer.Records {
@@ -49,69 +52,59 @@ func listOfferedRecords(offers []*queuedOffer) (records []merge.Record) {
 	return records
 }
 
-// publishRecords commits the records of a round. Unless the tenant is known to be dense, it first tries one part.
-func (p *publication) publishRecords(ctx context.Context, queue *roundQueue, tenant string, records []merge.Record) (prefersLevel0 bool, err error) {
-	commit := func(isTrial bool) error {
-		return catalog.RetryConflicts(func() (err error) {
-			prefersLevel0, err = p.commitRecords(ctx, tenant, slices.Clone(records), isTrial)
-			return err
-		})
-	}
-	isDivided := p.budget.CountRecordParts(records) >= 1
-	if isDivided && !queue.isDense {
-		if err := commit(true); err != nil || prefersLevel0 {
-			return prefersLevel0, err
-		}
-	}
-	err = commit(false)
-	queue.isDense = isDivided && !prefersLevel0
-	return prefersLevel0, err
-}
-
-// commitRecords commits those of records that the tenant's root does not list. It modifies records.
-// With isTrial, it takes only their first part. It commits nothing if they need several parts, and the output is sparse.
-func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.Record, isTrial bool) (prefersLevel0 bool, _ error) {
+// commitRecords commits those of records that the tenant's root does not list. With omitsResends, it uses p.resends.
+func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.OfferedRecord, omitsResends bool) error {
 	transaction, err := p.store.Begin(ctx, tenant)
 	if err != nil {
-		return false, err
+		return err
 	}
-	records = slices.DeleteFunc(records, func(record merge.Record) bool {
+	records = slices.DeleteFunc(slices.Clone(records), func(record merge.OfferedRecord) bool {
 		return transaction.GetSourceIDs(record.Partition).Contains(record.GetID())
 	})
 	if len(records) == 0 {
-		return false, nil
+		return nil
+	}
+	var resends resendSet
+	if omitsResends {
+		if resends, records, err = p.separateResends(ctx, transaction, tenant, records); err != nil {
+			return err
+		}
 	}
 	inputs := p.budget.DivideRecords(tenant, records)
-	isDivided := len(inputs) > 1
-	if isTrial {
-		inputs, records = inputs[:1], inputs[0][0].Records
+	var output merge.Output
+	var omitted, unverified []merge.OfferedRecord
+	err = p.environment.RunUntilError(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			omitted, unverified = p.verifyResends(ctx, resends)
+		} else if len(inputs) > 0 {
+			output, err = p.config.Merger.Run(ctx, newRoundJob(transaction, inputs))
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	sources := catalog.Level0Set{}
-	for _, record := range records {
+	for _, record := range slices.Concat(records, omitted) {
 		sources.AddID(record.Partition, record.GetID())
 	}
-	change := catalog.Change{Sources: sources.ListSources(), HasOnlyNewSources: true}
+	for _, record := range omitted {
+		output.DuplicateCount += int64(record.EntryCount)
+	}
+	change := catalog.Change{Add: output.Objects, Sources: sources.ListSources(), HasOnlyNewSources: true}
 	change.Published = selectForgottenIDs(transaction, change.Sources)
-	output, err := p.config.Merger.Run(ctx, newRoundJob(transaction, inputs))
-	if err != nil {
-		return false, err
-	}
-	if isDivided && output.IsSparse() {
-		var keys []string
-		for _, object := range output.Objects {
-			keys = append(keys, object.Key())
-		}
-		return true, p.config.Collector.DeleteAfter(ctx, keys, 0)
-	}
-	change.Add = output.Objects
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
-		return false, err
+		return err
 	}
+	p.resends.addRound(tenant, records, listRecordHolders(records, inputs, output), p.environment.Now(), p.budget.MergeBytes/mergeBytesPerRememberedRecord)
 	p.recheckRound(ctx, transaction, slices.DeleteFunc(output.Objects, func(object catalog.Object) bool {
 		return !slices.Contains(output.RepeatingIDs, object.ID)
 	}))
-	return false, nil
+	if len(unverified) > 0 {
+		return p.commitRecords(ctx, tenant, unverified, false)
+	}
+	return nil
 }
 
 // selectForgottenIDs returns the IDs that the root should forget. That only permits a second copy of their records.

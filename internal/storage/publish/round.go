@@ -25,12 +25,10 @@ import (
 const (
 	// DefaultRoundInterval is the time between the starts of a tenant's rounds.
 	DefaultRoundInterval = 10 * time.Second
-	// Every search decodes its part of what is unpublished. A round therefore starts early once the offers have
-	// urgentRawBytes, but at most backlogSpeedup times as often.
-	urgentRawBytes = 128 << 20
+	// A round starts early once its offers are large enough, but at most backlogSpeedup times as often.
 	backlogSpeedup = 5
-	// The parts of records are slices of time, so a longer wait would make them no denser. They are at least three quarters full.
-	urgentRecordPartCount = 1.5
+	// urgentSectionBytes is that size for sections, of which every search decodes its part.
+	urgentSectionBytes = 128 << 20
 	// offerPollInterval is how often a waiting call checks its offer. Polling lets a simulation schedule the wait.
 	offerPollInterval = 100 * time.Millisecond
 )
@@ -41,31 +39,24 @@ type queuedOffer struct {
 	result *OfferResult
 	// wake, if not nil, ends the current wait of the call.
 	wake func()
-	// recordPartCount is the size of Records, in parts of a round.
-	recordPartCount float64
+	// urgency is the share of an early round that the offer fills.
+	urgency float64
 }
 
 // roundQueue holds the offers of one tenant that have no result, oldest first.
 type roundQueue struct {
 	offers    []*queuedOffer
 	isRunning bool
-	// isDense is set if the last round of records had several parts. Only the running round uses it.
-	isDense bool
 	// lastStart is when the last round started or, before the first one, when the first offer arrived.
 	lastStart time.Time
 }
 
 func (q *roundQueue) isUrgent() bool {
-	var rawBytes int64
-	var recordPartCount float64
+	var urgency float64
 	for _, offer := range q.offers {
-		for _, object := range offer.Objects {
-			rawBytes += object.Sections[0].RawBytes
-		}
-		recordPartCount += offer.recordPartCount
+		urgency += offer.urgency
 	}
-	return rawBytes >= urgentRawBytes || recordPartCount >= urgentRecordPartCount ||
-		slices.ContainsFunc(q.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
+	return urgency >= 1 || slices.ContainsFunc(q.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
 }
 
 // roundQueues holds the queue of each tenant that has had an offer within the last round interval.
@@ -83,7 +74,10 @@ func (p *Publisher) HandleOffer(ctx context.Context, offer Offer) (OfferResult, 
 		}
 		offer.Tenant = groups[0].tenants[0][0].Summary.Tenant
 	}
-	own := &queuedOffer{Offer: offer, recordPartCount: p.budget.CountRecordParts(offer.Records)}
+	own := &queuedOffer{Offer: offer, urgency: p.budget.MeasureUrgency(offer.Records)}
+	for _, object := range offer.Objects {
+		own.urgency += float64(object.Sections[0].RawBytes) / urgentSectionBytes
+	}
 	queue := p.enqueueOffer(offer.Tenant, own)
 	defer p.dequeueOffer(queue, own)
 	for ctx.Err() == nil {
@@ -199,8 +193,7 @@ func (p *Publisher) runRound(ctx context.Context, queue *roundQueue, offers []*q
 	start := p.environment.Now()
 	var result OfferResult
 	if records := listOfferedRecords(offers); len(records) > 0 {
-		var err error
-		if result.PrefersLevel0, err = pass.publishRecords(ctx, queue, offers[0].Tenant, records); err != nil {
+		if err := catalog.RetryConflicts(func() error { return pass.commitRecords(ctx, offers[0].Tenant, records, true) }); err != nil {
 			result.RecordFailure = err.Error()
 		}
 	}

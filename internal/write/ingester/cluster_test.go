@@ -83,8 +83,8 @@ func (s *fakeStorage) Publish(_ context.Context, objects []model.Level0Object) e
 	return nil
 }
 
-func (*fakeStorage) PublishRecords(context.Context, model.PartitionID, []*replica.Record, bool) (bool, error) {
-	return false, errors.ErrUnsupported
+func (*fakeStorage) PublishRecords(context.Context, model.PartitionID, []*replica.Record, bool) error {
+	return errors.ErrUnsupported
 }
 
 func (s *fakeStorage) ListUnpublished(_ context.Context, partition model.PartitionID) ([]model.Level0Object, error) {

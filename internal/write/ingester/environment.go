@@ -178,10 +178,10 @@ func (p *partition) Publish(objects []model.Level0Object, done func(error)) {
 	}, done)
 }
 
-func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(bool, error)) {
-	runOperation(p, "publish_records", offerTimeout, func(ctx context.Context) (bool, error) {
-		return p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent)
-	}, done)
+func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
+	runOperation(p, "publish_records", offerTimeout, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent)
+	}, func(_ struct{}, err error) { done(err) })
 }
 
 func (p *partition) ListUnpublished(done func([]model.Level0Object, error)) {
