@@ -199,6 +199,10 @@ func (r *router) chooseSectionNode(section *snapshot.Section) model.NodeID {
 // chooseRecordNode prefers the least loaded holder, and then the one with the least level-0 data to scan. If that is little, it
 // is the first one, so that a small search sends one request for each partition.
 func (r *router) chooseRecordNode(record *quorum.ListedRecord, level0Weights map[model.NodeID]int64) model.NodeID {
+	if record.ID.IsLargeTenantObject() {
+		// The weights change with each phase and each flush, and each holder that is chosen decompresses and caches the record.
+		level0Weights = nil
+	}
 	holders := slices.SortedStableFunc(slices.Values(record.Holders), func(a, b model.NodeID) int {
 		return cmp.Or(cmp.Compare(r.getLoadLevel(a), r.getLoadLevel(b)),
 			cmp.Compare(level0Weights[a]/DefaultMinBatchWeight, level0Weights[b]/DefaultMinBatchWeight))
