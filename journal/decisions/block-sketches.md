@@ -45,6 +45,19 @@ searches fell from 5.4 to 2.8 s (one pair). **A phrase whose parts all occur pas
 
 They were measured only together, in one pair: reads and probes fell from 19.5 to 6.8 s, and the incident mix from 24.8 to 13.3 s. The machine was busier in the first run.
 
+Keeping a large tenant's record on one holder cut the first loads of records from 2.6 to 2.2 s (one pair), and did not change the total. Fewer tasks for summaries were not measured.
+
+## The target is missed
+
+In the preloaded run, the mix took 6.6 s on 0d9a875, and 7.2 s with these changes (one pair; 6.4 and 6.9 s on other seeds). It took 11.3 s before the sketches. Two more runs of
+0d9a875 gave no figure: one was overloaded by other work, and one did not finish. The full rate, where blocks weigh ten times as much, did not fit on the disk.
+
+[Rounds of records](rounds-of-records.md) had made each part a slice of time, in which all quiet services share blocks. A search of one of them opened over 200 parts for 20 MB of lines, and
+filtered the lines of all. It cost as much as that of a hot service.
+
+**What failed.** `experiments/search/reduced-blocks.patch` caches the matching rows of such a block as a small record, for searches of the same text in other services. A hit took about 8 ms
+instead of 30, but the builds used up the gain: 6.5 s with it and 6.4 s without, after a minute of searches, in simultaneous runs.
+
 ## Wrong guesses
 
 - **The prober of resends takes 8% of the CPU time.** `Prober.Add` passes entries on to the final encoder, which was 53 of its 58 s.
