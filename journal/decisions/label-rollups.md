@@ -15,5 +15,4 @@ roll-ups are unions only. They come from the index, without a scan of heads, and
 
 `TestLabelNamesOfMoreObjectsThanFitInMemory` lists the names of 100,000 synthetic objects, for which a series query is refused.
 
-**Not done.** Volumes, level histograms and the values of other labels still list every object of the selected services. Sums need a
-base of whole pages, against which the overlay is probed. `Rollup` is a CBOR map, so they can be added under new keys.
+[Hourly totals](rollup-totals.md) later added volumes, level histograms and the values of other labels.
