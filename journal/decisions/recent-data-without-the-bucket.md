@@ -34,6 +34,9 @@ Single runs on a shared, busy machine. No run had a wrong answer. Later runs inc
 | Before (scale 0.25, beside a test run) | Others fail from the start, and incident searches after a minute | Ended by the disk guard |
 | After | No failure or 503. Others' p99 238 ms over the run. Incident searches slow down with the unflushed records, to over 2 s | Incident searches take up to 37 s or get 429, for 50 s |
 | Later, with `maxSearchTime` at 10 s (not kept) | Searches for absent text stay below 0.5 s in its last 80 s | Up to 18 s, for 30 s |
+| `99e19786`, with faster searches and flushes | All targets met | Up to 8 s, for 20 s; one 429 |
+| The same, with that and weights of 15 for flushes and rounds (not kept) | | Up to 3.8 s |
+| `99e19786`, with each replica flushing at twice the arrival rate (not kept) | All targets met | Up to 4.7 s. It still wrote 64 MB/s at first, against 80 |
 
 | 30 nodes, 20 searches a second, one node replaced | p50 before / after it | p90 after it | Added bucket requests for a search |
 | --- | --- | --- | --- |
@@ -49,7 +52,7 @@ On 282 machines without this change, that read added 270 ms, because the proof t
   lines until their cached root expired. The ring version now applies to any root that a mark requires, which costs a GET for each tenant and coordinator, and to cached copies.
   A holder that misses both a commit with a repeated version and the rebuild still serves its old copy, until the tenant's next commit.
 - **The catch-up misses the targets.** Flushes and rounds saturate the cores just when searches are dearest. The guess that the demotion of long tasks to the scan class
-  causes the collapse explains a part of it at most. Untried: pacing the flush of a backlog, and the final encoding to the local disk during the outage.
+  causes the collapse explains a part of it at most. Untried: a stricter pace for all three replicas together, and the final encoding to the local disk during the outage.
 - **Waiting for page copies** lengthened the time between the read and the write of a root. With a silent holder, 3 of 1,000 simulated seeds did not finish publishing.
 - **An avoided node's objects** went to a substitute, which needed the bucket and was penalized, so its own objects moved too. The first retry now returns to the nodes with the bytes.
 - **A start with 2 s of bucket latency** never ended, because the proof that there is no ring took over 5 s. It now takes about four minutes, mostly in sequential requests.
