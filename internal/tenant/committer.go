@@ -138,11 +138,14 @@ func (c *Committer) confirmChange(ctx context.Context, committed *change) error 
 	return c.config.ConfirmChanges(ctx)
 }
 
-// fenceForwardedChanges returns nil once no change that was forwarded with epoch can commit.
+// fenceForwardedChanges returns nil once no change that was forwarded with epoch can commit. It ignores the end of ctx,
+// because the called node may get the change long before its cancellation.
 func (r *Registry) fenceForwardedChanges(ctx context.Context, epoch uint64) error {
 	if r.content.Load().root.Value.ForwardingEpoch > epoch {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
+	defer cancel()
 	return r.update(ctx, func(t *transaction) error {
 		t.root.Value.ForwardingEpoch = max(t.root.Value.ForwardingEpoch, epoch+1)
 		return nil
