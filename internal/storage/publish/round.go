@@ -59,6 +59,20 @@ func (q *roundQueue) isUrgent() bool {
 	return urgency >= 1 || slices.ContainsFunc(q.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
 }
 
+// selectOffers returns the offers of the next round, oldest first: all with records, and those of about maxSections. The newest
+// sections go first, because searches need them most. The oldest offer is always taken, or a backlog would stop a ring change.
+func (q *roundQueue) selectOffers(maxSections int) (selected []*queuedOffer) {
+	maxSections -= len(q.offers[0].Objects)
+	for _, offer := range slices.Backward(q.offers[1:]) {
+		if len(offer.Objects) <= max(maxSections, 0) {
+			selected, maxSections = append(selected, offer), maxSections-len(offer.Objects)
+		}
+	}
+	selected = append(selected, q.offers[0])
+	slices.Reverse(selected)
+	return selected
+}
+
 // roundQueues holds the queue of each tenant that has had an offer within the last round interval.
 type roundQueues struct {
 	mutex  sync.Mutex
@@ -140,19 +154,13 @@ func (p *Publisher) pollOffer(queue *roundQueue, own *queuedOffer) (*OfferResult
 	if own.result != nil || queue.isRunning || elapsed < p.config.RoundInterval/backlogSpeedup {
 		return own.result, nil
 	}
-	// The newest offers go first, because searches need them most.
-	start := len(queue.offers)
-	remainingCount := p.budget.GetRoundFanIn()
-	for start > 0 && remainingCount > 0 && (start == len(queue.offers) || len(queue.offers[start-1].Objects) <= remainingCount) {
-		start--
-		remainingCount -= len(queue.offers[start].Objects)
-	}
-	if start == 0 && !queue.isUrgent() && elapsed < p.config.RoundInterval {
+	offers := queue.selectOffers(p.budget.GetRoundFanIn())
+	if len(offers) == len(queue.offers) && !queue.isUrgent() && elapsed < p.config.RoundInterval {
 		return nil, nil
 	}
 	queue.isRunning = true
 	queue.lastStart = now
-	return nil, slices.Clone(queue.offers[start:])
+	return nil, offers
 }
 
 // finishRound gives offers their result. With nil, they stay in the queue, and the next round is due at once.
