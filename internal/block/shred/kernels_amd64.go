@@ -131,3 +131,19 @@ func addOffsetAVX2(dst []uint32, values *uint32, offset uint32)
 //
 //go:noescape
 func prefetchValues(data []byte, values []Span)
+
+func gatherSpans(dst, spans []Span, indexes []uint32) bool {
+	count := 0
+	if len(indexes) > gatherDistance {
+		count = gatherWithPrefetch(dst[:len(indexes)-gatherDistance], spans, indexes)
+	}
+	return gatherSpansPortable(dst[count:], spans, indexes[count:])
+}
+
+// gatherDistance is the number of indexes by which the prefetch of a span precedes its load.
+const gatherDistance = 64
+
+// gatherWithPrefetch fills dst up to the first invalid index, and returns that count. indexes has gatherDistance more elements.
+//
+//go:noescape
+func gatherWithPrefetch(dst, spans []Span, indexes []uint32) int

@@ -27,3 +27,7 @@ func unpackHex(digits, packed []byte, alphabet *hexAlphabet) {
 func addOffset(dst, values []uint32, offset uint32) { addOffsetPortable(dst, values, offset) }
 
 func prefetchValues([]byte, []Span) {}
+
+func gatherSpans(dst, spans []Span, indexes []uint32) bool {
+	return gatherSpansPortable(dst, spans, indexes)
+}

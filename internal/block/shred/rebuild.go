@@ -92,10 +92,8 @@ func (r *Reader) allocateBatch(count, size int) batch {
 	return batch{r.batchData.Allocate(size + paddingBytes), r.batchSpans.Allocate(count)}
 }
 
-// gatherSpans sets dst[i] to spans[indexes[i]], and reports whether all those exist.
-//
-//go:noinline
-func gatherSpans(dst, spans []Span, indexes []uint32) bool {
+// gatherSpansPortable sets dst[i] to spans[indexes[i]], and reports whether all those exist.
+func gatherSpansPortable(dst, spans []Span, indexes []uint32) bool {
 	dst = dst[:len(indexes)]
 	for position, index := range indexes {
 		if uint(index) >= uint(len(spans)) {

@@ -150,3 +150,29 @@ loop:
 	VMOVDQU Y0, (DI)
 	VZEROUPPER
 	RET
+
+// func gatherWithPrefetch(dst, spans []Span, indexes []uint32) int
+TEXT ·gatherWithPrefetch(SB), NOSPLIT, $0-80
+	MOVQ dst_base+0(FP), DI
+	MOVQ dst_len+8(FP), CX
+	MOVQ spans_base+24(FP), SI
+	MOVQ spans_len+32(FP), R8
+	MOVQ indexes_base+48(FP), BX
+	XORL DX, DX
+	PCALIGN $64
+
+loop:
+	MOVL       (4*const_gatherDistance)(BX)(DX*4), AX
+	PREFETCHT0 (SI)(AX*8)
+	MOVL       (BX)(DX*4), AX
+	CMPQ       AX, R8
+	JCC        done
+	MOVQ       (SI)(AX*8), AX
+	MOVQ       AX, (DI)(DX*8)
+	INCQ       DX
+	CMPQ       DX, CX
+	JNE        loop
+
+done:
+	MOVQ DX, ret+72(FP)
+	RET
