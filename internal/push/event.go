@@ -30,8 +30,8 @@ type eventDecoder struct {
 	// fields holds timeFieldCount time fields in order of precedence, and then the label fields.
 	fields         []eventField
 	timeFieldCount int
-	// firstBytes has a bit for the first byte of each path in fields, which excludes most keys.
-	firstBytes uint64
+	// keyFilter has a bit for the first byte and the length of each path in fields, and of each of its parents. It excludes most keys.
+	keyFilter [32]uint32
 	// eventLabels holds service_name, formatLabelCount labels of the format, and those of the Mapping.
 	eventLabels      []eventLabel
 	formatLabelCount int
@@ -120,7 +120,11 @@ func (e *eventDecoder) setDefaultLabel(name, value string) {
 func (e *eventDecoder) declareField(path string, labelIndex int) {
 	if path != "" {
 		e.fields = append(e.fields, eventField{path: path, labelIndex: labelIndex})
-		e.firstBytes |= 1 << (path[0] % 64)
+	}
+	for length := 1; length <= len(path); length++ {
+		if length == len(path) || path[length] == '.' {
+			e.keyFilter[path[0]%32] |= 1 << (length % 32)
+		}
 	}
 }
 
@@ -175,7 +179,7 @@ func (e *eventDecoder) readObject() []byte {
 // collectFields reads an object whose path, with a final dot, is prefix.
 func (e *eventDecoder) collectFields(prefix string) {
 	for key := range e.json.readMembers() {
-		if len(key) == 0 || prefix == "" && e.firstBytes&(1<<(key[0]%64)) == 0 {
+		if len(key) == 0 || prefix == "" && e.keyFilter[key[0]%32]&(1<<(len(key)%32)) == 0 {
 			e.json.skipValue(1)
 		} else {
 			e.collectMember(prefix, viewString(key))
