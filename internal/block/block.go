@@ -68,7 +68,7 @@ const (
 
 func (c Codec) getFrameCodec() frame.Codec {
 	if c == CodecMinLZ {
-		return frame.CodecMinLZ
+		return frame.CodecFastMinLZ
 	}
 	return frame.CodecZstd
 }

@@ -21,6 +21,8 @@ const (
 	CodecMinLZ
 	// CodecPlainMinLZ does not entropy-code byte strings either. It is the fastest to decode.
 	CodecPlainMinLZ
+	// CodecFastMinLZ is CodecMinLZ with the encoder of package fastlz, which is twice as fast and up to 4% larger.
+	CodecFastMinLZ
 )
 
 // The codec IDs that are stored with a byte string.
@@ -89,12 +91,12 @@ const minPreallocatedBytes = 12 << 20
 func (e *Encoder) compress(data []byte) int {
 	if e.codec != CodecZstd && len(data) <= minlz.MaxBlockSize {
 		level, buffer := minlz.LevelFastest, Resize(e.compressed, minlz.MaxEncodedLen(len(data)))
-		if e.codec == CodecMinLZ && len(data) >= minFastLZBytes {
+		if e.codec == CodecFastMinLZ && len(data) >= minFastLZBytes {
 			if e.compressed = fastlz.Encode(buffer, data); e.compressed != nil {
 				return codecIDMinLZ
 			}
 		}
-		if e.codec == CodecMinLZ && len(data) >= minSIMDBytes {
+		if e.codec != CodecPlainMinLZ && len(data) >= minSIMDBytes {
 			level = minlz.LevelFastestSIMD
 		}
 		e.compressed = mustSucceed(minlz.Encode(buffer, data, level))

@@ -55,7 +55,7 @@ func TestColumnsRoundTripAtExpectedSize(t *testing.T) {
 }
 
 func TestBytesAndStringsRoundTrip(t *testing.T) {
-	for _, codec := range []Codec{CodecMinLZ, CodecZstd} {
+	for _, codec := range []Codec{CodecMinLZ, CodecFastMinLZ, CodecZstd} {
 		for _, repeatCount := range []int{0, 1, 100, 10_000} {
 			data := bytes.Repeat([]byte("some text"), repeatCount)
 			var expected, actual Strings
