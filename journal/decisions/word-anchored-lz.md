@@ -41,3 +41,11 @@ Both encoders alternate on each block of lines, on a shared Zen 5 machine.
 | `varied-mixed`, 44 KB | 1.8x | 0.999 | 1.03 |
 | `varied-bulk`, 180 KB | 1.6 to 1.9x | 0.974 | 0.86 |
 | OTLP bodies, 8 KB; left to the library | 1.5x | 1.034 | 1.3 |
+
+Eight Loghub files took 0.81 to 0.98 times the bytes with the first assembly version. They have long matches, on which the library is already fast.
+
+**Final blocks keep the library's encoder.** At first the new one also compressed the lines of small final blocks, and that added 1.4 to 2.3%
+to the stored bytes of short `varied-long` and `varied-mixed` runs.
+
+No record is read back before it is acknowledged, so an encoder bug would lose data. The tests decode each block with the library, and
+put the input against unreadable pages. One longer run did so for 67,092 random texts of 5 GB in all, without a difference.
