@@ -18,6 +18,9 @@ type ParsedLabelTest struct {
 	model.Label
 	// Excludes returns true only if none of lines has the label.
 	Excludes func(lines shred.Column) (bool, error)
+	// ListValues lists the values that the lines give the label. Tests with equal sources list the same values.
+	ListValues shred.ValueLister
+	Source     string
 }
 
 // prefilter is the state of the first stage of ScanBlocks.
@@ -202,6 +205,9 @@ func (s *Scanner) prefilterParsedLabel(block *Rows) (bool, error) {
 		return err == nil, err
 	}
 	reader, err := s.lineReader.open(block, firstLineFrame, 1)
+	if err == nil {
+		err = s.offerValueSketch(block, firstLineFrame, test.Source, reader.GetColumn(0), test.ListValues)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -231,6 +237,9 @@ func (s *Scanner) prefilterMetadata(block *Rows) (bool, error) {
 			return false, nil
 		}
 		reader, err := block.openMetadata()
+		if err == nil && len(label.Value) >= MinIDBytes {
+			err = s.offerValueSketch(block, firstMetadataFrame, label.Name, reader.GetColumn(column), shred.Column.VisitValues)
+		}
 		if err != nil {
 			return false, err
 		}

@@ -11,12 +11,12 @@ import (
 )
 
 // sketchMap is a SketchCache for one object.
-type sketchMap map[int64]*shred.Sketch
+type sketchMap map[SketchKey]*shred.Sketch
 
-func (m sketchMap) GetSketch(_ string, offset int64) *shred.Sketch { return m[offset] }
-func (m sketchMap) RecordExclusion(_ string, offset int64) bool    { return m[offset] == nil }
+func (m sketchMap) GetSketch(key SketchKey) *shred.Sketch { return m[key] }
+func (m sketchMap) RecordSearch(key SketchKey) bool       { return m[key] == nil }
 
-func (m sketchMap) SetSketch(_ string, offset int64, sketch *shred.Sketch) { m[offset] = sketch }
+func (m sketchMap) SetSketch(key SketchKey, sketch *shred.Sketch) { m[key] = sketch }
 
 func TestSearchWithSketchesReadsFewBlocksAndFindsEveryID(t *testing.T) {
 	const lineCount, searchCount = 4000, 200

@@ -20,6 +20,8 @@ type Sketch struct {
 	// maxLengths holds the length of the longest fragment of each kind but kindText.
 	maxLengths        [kindText]int
 	grams, idPrefixes hashFilter
+	// values is the only field of a result of BuildValueSketch.
+	values hashFilter
 }
 
 // The kinds of fragments. Each but kindText is also the symbol that starts and ends its fragments.
@@ -72,7 +74,7 @@ func getGram(text []byte) uint32 { return binary.LittleEndian.Uint32(text) | 0x2
 
 // GetMemoryBytes returns the approximate size of s.
 func (s *Sketch) GetMemoryBytes() int64 {
-	return int64(8 * (len(s.followers) + len(s.grams) + len(s.idPrefixes)))
+	return int64(8 * (len(s.followers) + len(s.grams) + len(s.idPrefixes) + len(s.values)))
 }
 
 // MaySatisfy returns false only if requirement holds for no string of the column.

@@ -23,6 +23,7 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 		},
 		onlyExtracts:    node.Type != syntax.ParserUnpack,
 		isParser:        true,
+		parser:          node,
 		flattensJSON:    node.Type == syntax.ParserJSON && len(node.Extractions) == 0,
 		labelExpansion:  copyExpansion * extractionCount,
 		extractionCount: extractionCount,

@@ -38,6 +38,8 @@ type compiledStage struct {
 	equalities []model.Label
 	// isParser is also true for unpack, which replaces the line.
 	isParser bool
+	// parser is nil unless isParser is true.
+	parser *syntax.Parser
 	// canFail is true for a parser that may set an error. testShape is nil unless a parser can run on shapes.
 	canFail   bool
 	testShape shapeTest

@@ -8,13 +8,13 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/shred"
+	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
 
-// minSearchedValueBytes is the length from which a value is probably an ID. Searching a shredded field for an ID is cheaper than
-// reading it, and searching for a short word or number is not.
-const minSearchedValueBytes = 10
+// Searching a shredded field for an ID is cheaper than reading it, and searching for a short word or number is not.
+const minSearchedValueBytes = block.MinIDBytes
 
 func findLongestValue(labels []model.Label) model.Label {
 	return slices.MaxFunc(labels, func(a, b model.Label) int { return cmp.Compare(len(a.Value), len(b.Value)) })
@@ -39,17 +39,27 @@ func (c *columnPlan) newParsedLabelTest(expected model.Label) *block.ParsedLabel
 	var needed demand
 	needed.addName(expected.Name)
 	var parsers []*shapeParser
+	source := expected.Name
 	for _, planned := range c.leading {
 		if planned.isParser && (planned.testShape == nil || planned.isUnpack) {
 			return nil
 		}
 		if planned.isParser {
 			parsers = append(parsers, newShapeParser(planned.compiledStage, needed.getProjection()))
+			source += " " + syntax.Format(planned.parser)
 		}
 	}
 	literals := listSourceLiterals(expected.Value)
 	return &block.ParsedLabelTest{
-		Label: expected,
+		Label: expected, Source: source,
+		ListValues: func(lines shred.Column, visit func([]byte)) (isComplete bool, err error) {
+			for _, parser := range parsers {
+				if isComplete, err = parser.listValues(lines, visit); !isComplete {
+					break
+				}
+			}
+			return isComplete, err
+		},
 		Excludes: func(lines shred.Column) (isExcluded bool, err error) {
 			for _, parser := range parsers {
 				if isExcluded, err = parser.excludesValue(lines, expected.Value, literals); !isExcluded {

@@ -5,46 +5,47 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"ringlog/internal/block"
 	"ringlog/internal/block/shred"
 	"ringlog/internal/memory"
 )
 
-// A sketch costs as much as a few searches of its block, so a block gets one after minExclusions searches that found nothing in
-// it, plus fewer than exclusionSpread more. The spread divides the work among several queries.
-const minExclusions, exclusionSpread = 2, 4
+// A sketch costs as much as a few searches of its block, so a block gets one after minSearches searches that it might have
+// saved, plus fewer than searchSpread more. The spread divides the work among several queries.
+const minSearches, searchSpread = 2, 4
 
 // sketchCache implements block.SketchCache. Objects are immutable, and deletions only remove lines, so no sketch is ever wrong.
 type sketchCache struct {
-	entries *memory.Cache[frameKey, *sketchEntry]
+	entries *memory.Cache[block.SketchKey, *sketchEntry]
 }
 
 type sketchEntry struct {
 	sketch *shred.Sketch
-	// remainingExclusions is positive until the sketch is built.
-	remainingExclusions atomic.Int64
+	// remainingSearches is positive until the sketch is built.
+	remainingSearches atomic.Int64
 }
 
-func (c sketchCache) GetSketch(objectKey string, offset int64) *shred.Sketch {
-	if entry, isCached := c.entries.Get(frameKey{objectKey, offset}); isCached {
+func (c sketchCache) GetSketch(key block.SketchKey) *shred.Sketch {
+	if entry, isCached := c.entries.Get(key); isCached {
 		return entry.sketch
 	}
 	return nil
 }
 
-func (c sketchCache) RecordExclusion(objectKey string, offset int64) (needsSketch bool) {
-	entry, isCached := c.entries.Get(frameKey{objectKey, offset})
+func (c sketchCache) RecordSearch(key block.SketchKey) (needsSketch bool) {
+	entry, isCached := c.entries.Get(key)
 	if !isCached {
 		entry = &sketchEntry{}
-		entry.remainingExclusions.Store(minExclusions + int64(xxh3.HashStringSeed(objectKey, uint64(offset))%exclusionSpread))
-		c.entries.Set(frameKey{objectKey, offset}, entry, int64(len(objectKey)))
+		entry.remainingSearches.Store(minSearches + int64(xxh3.HashStringSeed(key.Object, uint64(key.Offset))%searchSpread))
+		c.entries.Set(key, entry, int64(len(key.Object)+len(key.Label)))
 	}
-	return entry.remainingExclusions.Add(-1) == 0
+	return entry.remainingSearches.Add(-1) == 0
 }
 
-func (c sketchCache) SetSketch(objectKey string, offset int64, sketch *shred.Sketch) {
-	size := int64(len(objectKey))
+func (c sketchCache) SetSketch(key block.SketchKey, sketch *shred.Sketch) {
+	size := int64(len(key.Object) + len(key.Label))
 	if sketch != nil {
 		size += sketch.GetMemoryBytes()
 	}
-	c.entries.Set(frameKey{objectKey, offset}, &sketchEntry{sketch: sketch}, size)
+	c.entries.Set(key, &sketchEntry{sketch: sketch}, size)
 }

@@ -66,7 +66,7 @@ func New(config Config) *Worker {
 	return &Worker{
 		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          newTransientCache[frameKey, []byte](config.Memory),
-		sketches:       sketchCache{memory.NewCache[frameKey, *sketchEntry](config.Memory)},
+		sketches:       sketchCache{memory.NewCache[block.SketchKey, *sketchEntry](config.Memory)},
 		records:        newTransientCache[recordKey, *block.SharedRecord](config.Memory),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
