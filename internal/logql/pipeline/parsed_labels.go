@@ -30,11 +30,26 @@ func (p *predicate) loadParsedLabel(column *labelColumn, parser *columnParser) e
 	if len(rows) == 0 {
 		return nil
 	}
-	if hasShapes, err := p.loadShapes(parser); !hasShapes {
+	isRead, err := p.readParsedLabel(column, parser, rows)
+	switch {
+	case !isRead:
 		p.deferRows(func(row uint32) bool { return column.Codes[row] == absentCode })
-		return err
+	case p.exceedsColumnLimit():
+		p.deferRows(func(uint32) bool { return true })
+	case p.hasUnknownCode:
+		p.deferRows(func(row uint32) bool { return column.Codes[row] == unknownCode })
 	}
-	var err error
+	return err
+}
+
+// readParsedLabel sets column for rows, or reports that parser needs their whole lines.
+func (p *predicate) readParsedLabel(column *labelColumn, parser *columnParser, rows []uint32) (isRead bool, err error) {
+	if parser.pattern != nil {
+		return p.readCapture(column, parser.pattern, rows)
+	}
+	if hasShapes, err := p.loadShapes(parser); !hasShapes {
+		return false, err
+	}
 	if isOneField := p.findSources(column, parser); isOneField {
 		err = p.readField(column, parser, fieldRead{p.fieldReads[0].piece, rows})
 	} else {
@@ -44,12 +59,7 @@ func (p *predicate) loadParsedLabel(column *labelColumn, parser *columnParser) e
 			err = p.readField(column, parser, p.fieldReads[index])
 		}
 	}
-	if p.exceedsColumnLimit() {
-		p.deferRows(func(uint32) bool { return true })
-	} else if p.hasUnknownCode {
-		p.deferRows(func(row uint32) bool { return column.Codes[row] == unknownCode })
-	}
-	return err
+	return true, err
 }
 
 // listAbsentRows returns the accepted rows that lack the label of column.
@@ -85,6 +95,16 @@ func (p *predicate) distributeRows(codes, rows []uint32) error {
 		return err
 	}
 	sources := p.sources
+	if len(p.fieldReads) == 1 {
+		readRows, count := frame.Resize(p.fieldReads[0].rows, len(rows)), 0
+		for _, row := range rows {
+			source := sources[rowShapes[row]]
+			codes[row], readRows[count] = source.code, row
+			count += toInteger(source.readIndex != noRead)
+		}
+		p.fieldReads[0].rows = readRows[:count]
+		return nil
+	}
 	for _, row := range rows {
 		source := sources[rowShapes[row]]
 		codes[row] = source.code

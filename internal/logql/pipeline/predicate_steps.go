@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringlog/internal/block"
+	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
@@ -15,6 +16,8 @@ type columnParser struct {
 	*shapeParser
 	// parsed is empty, or has an element for each shape of the current block.
 	parsed []boundShape
+	// pattern is set if readCapture fills the columns.
+	pattern *pattern
 }
 
 func (p *predicate) addSteps() {
@@ -155,6 +158,10 @@ func (p *predicate) newLineFilterStep(filter *lineFilter) func() error {
 }
 
 func (p *predicate) newColumnParser(planned plannedStage) *columnParser {
+	if planned.parser.Type == syntax.ParserPattern && p.plan.isRemainingColumnar && len(p.plan.labels.names) <= maxCaptureColumns {
+		parsed, _ := parsePattern(planned.parser.Expression) // compileParser has checked it.
+		return &columnParser{pattern: parsed}
+	}
 	if planned.testShape == nil {
 		return &columnParser{}
 	}
