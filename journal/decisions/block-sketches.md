@@ -55,6 +55,9 @@ In the preloaded run, the mix took 6.6 s on 0d9a875, and 7.2 s with these change
 [Rounds of records](rounds-of-records.md) had made each part a slice of time, in which all quiet services share blocks. A search of one of them opened over 200 parts for 20 MB of lines, and
 filtered the lines of all. It cost as much as that of a hot service.
 
+Since 5630fe68 quiet services have their own parts, 63 in this run. The mix then took **3.8 s against 5.3 s on 0d9a875, or 0.72 times** (one pair, both on four CPUs). Common text and filtered
+counts are over half of that, and no sketch helps them.
+
 **What failed.** `experiments/search/reduced-blocks.patch` caches the matching rows of such a block as a small record, for searches of the same text in other services. A hit took about 8 ms
 instead of 30, but the builds used up the gain: 6.5 s with it and 6.4 s without, after a minute of searches, in simultaneous runs.
 
