@@ -53,7 +53,7 @@ ringlog-bench --workload test-scale --nodes 12 --rate 40000 --burst 10 --duratio
 | Final flush, s | 0.6 to 0.9 | **7 to 40** |
 
 Rounds of records cause much of that. In further runs, 935cc03 without offers had a histogram p99 of 300 to 317 ms instead of 383 to 447, a flush of 0.9 s,
-and 5% less CPU time.
+and 5% less CPU time. [Key ranges of records](key-ranges-of-records.md) has the causes, and replaces the declining of records.
 
 ## Ports that gained nothing
 
