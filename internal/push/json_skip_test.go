@@ -1,7 +1,6 @@
 package push
 
 import (
-	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,14 +8,19 @@ import (
 
 const plainDocument = `{"a":[1,-20.5,0,{},[],true,false,null], "b\n": {"c":[{"d":"e\"\u00e9"},[0.25]]}}`
 
+// checkSkippedValue compares skipPlainValue with the scanner, at a depth at which that has no fast path.
 func checkSkippedValue(t *testing.T, data []byte) {
 	end := skipPlainValue(data, 0)
-	if end != notPlain && (!json.Valid(data[:end]) || isLiteralByte(data[end-1]) && isLiteralByte(getByte(data, end))) {
-		t.Fatalf("skipPlainValue accepts the first %d bytes of %q", end, data)
+	if end == notPlain {
+		return
+	}
+	scanner := jsonScanner{builder: new(builder), data: data}
+	if scanner.skipValue(2); scanner.builder.err != nil || scanner.offset != end {
+		t.Fatalf("skipPlainValue accepts %d bytes of %q, and the scanner %d, with error %v", end, data, scanner.offset, scanner.builder.err)
 	}
 }
 
-func TestSkipPlainValueAcceptsOnlyValidJSON(t *testing.T) {
+func TestSkipPlainValueAgreesWithTheScanner(t *testing.T) {
 	if end := skipPlainValue([]byte(plainDocument), 0); end != len(plainDocument) {
 		t.Fatalf("a document of %d bytes ends at %d", len(plainDocument), end)
 	}
@@ -33,5 +37,6 @@ func TestSkipPlainValueAcceptsOnlyValidJSON(t *testing.T) {
 
 func FuzzSkipPlainValue(f *testing.F) {
 	f.Add([]byte(plainDocument))
+	f.Add([]byte("\"\b0\""))
 	f.Fuzz(checkSkippedValue)
 }
