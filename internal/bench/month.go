@@ -73,7 +73,7 @@ func listMonthSearches() (searches []monthSearch) {
 	for _, newQuery := range []func(workload.Line) widesuite.Query{
 		func(workload.Line) widesuite.Query { return widesuite.GetLevelHistogramQuery() },
 		func(workload.Line) widesuite.Query { return widesuite.GetP99Query() },
-		widesuite.NewRareWordQuery, widesuite.NewIDFieldQuery,
+		widesuite.NewRareWordQuery, widesuite.NewAbsentWordQuery, widesuite.NewIDFieldQuery,
 	} {
 		searches = append(searches, monthSearch{name: newQuery(workload.Line{}).Name,
 			listQueries: func(needle workload.Line) []widesuite.Query { return []widesuite.Query{newQuery(needle)} }})

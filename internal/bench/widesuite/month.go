@@ -23,10 +23,18 @@ func GetLevelHistogramQuery() Query {
 		logQL: `sum by (detected_level) (count_over_time($S $R))`}
 }
 
-// NewRareWordQuery returns a search of all services for a word that only needle has.
+// NewRareWordQuery returns a search of all services for the request ID of needle, which is a word of its text.
 func NewRareWordQuery(needle workload.Line) Query {
 	filter := workload.NewRequestFilter(needle)
 	return Query{Name: "rare word", kind: kindLines, limit: lineLimit, selects: filter.Matches, logQL: `$S ` + filter.LogQL}
+}
+
+// NewAbsentWordQuery returns a search of all services for a word of letters that no line has. Each needle gives another word.
+func NewAbsentWordQuery(needle workload.Line) Query {
+	const filterKindCount = 3 // The first kind is a word.
+	_, pushIndex, _ := needle.ID.Split()
+	filter := workload.NewAbsentFilter(filterKindCount * pushIndex)
+	return Query{Name: "absent word", kind: kindLines, limit: lineLimit, selects: filter.Matches, logQL: `$S ` + filter.LogQL}
 }
 
 // NewIDFieldQuery returns a search for the JSON line needle by the value of its ID field.
