@@ -32,11 +32,11 @@ The closed loops ran with a forced compaction on four cores. `dense` had `--tena
 | Bucket bytes over stored bytes; stored bytes a line | 5.0; 74.3 | 1.16; 74.8 |
 | `varied-long`: CPU seconds | 34.4 | **37.0** |
 | `varied-bulk`: CPU seconds | 20.3, 20.2, 17.6 | **22.9, 22.6, 18.2** |
-| The burst on 12 nodes with a kill, 55 s: histogram p99, ms | 320 | 47 |
-| p99 of the common text, and of the burst's pushes | 392 and 112 | 105 and 11 |
-| Final flush, s | 22.2 | 2.2 |
+| The burst on 12 nodes with a kill, 55 s: histogram p99, ms | 320 | 47, 73 |
+| p99 of the common text, and of the burst's pushes | 392 and 112 | 105 and 11, 105 and 21 |
+| Final flush, s | 22.2 | 2.2, 2.0 |
 
-The burst is one pair, and the machine was busier in the run before. `varied-bulk` pays 4% for describing its records, and 2% for sorting them instead of merging.
+The parent ran the burst once, while the machine was busier. `varied-bulk` pays 4% for describing its records, and 2% for sorting them instead of merging.
 
 ## What remains
 
