@@ -37,3 +37,7 @@ The host took 20 to 50% of node 2's CPU time, and up to 24% of three other nodes
   They were charged 2.5 TB of lines.
 - A metric query had 39 tasks at first, and 140 in the ninth minute.
 - At second 200, the plain encoding of records, level 0 and publications took 24% of the CPU time, searches 11%, and system calls 13%.
+
+## Run 3: a control
+
+**Question.** Did run 2 fail because of its machines or because of rounds of records? Short runs on one set of machines, with and without those rounds, decide.
