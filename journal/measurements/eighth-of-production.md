@@ -38,6 +38,41 @@ The host took 20 to 50% of node 2's CPU time, and up to 24% of three other nodes
 - A metric query had 39 tasks at first, and 140 in the ninth minute.
 - At second 200, the plain encoding of records, level 0 and publications took 24% of the CPU time, searches 11%, and system calls 13%.
 
+## Run 2: 5630fe68
+
+The same command **collapsed**, on other machines. The host took 30 to 48% of the CPU time of two nodes in different zones throughout, and some processors were
+older. All nodes were under 36% idle from the first minute. 33,633 answers were right, but every final count timed out. By then the stores' disks were full.
+
+| Range of the minutes | 1 to 5 | 6 to 10: half a CPU, then a killed node |
+| --- | --- | --- |
+| Push p99 of the other tenants | 5.0 to 8.4 s, with 503s | 7 to 87 s |
+| Histogram, p50 | 1.1 to 4.0 s | Nearly all failed |
+| Other tenants' searches, p99 | 1.8 to 2.8 s | 5 s to failures |
+
+28,477 pushes of the burst and 535 of other tenants failed after their retries.
+
+- **Rounds of records degrade badly without spare CPU time.** 26,513 offers failed, 500 of them in the first minute, and over 250M of the 322M lines went through level 0.
+  An offer that fails after 40 s has probably cost its round's work, and is then flushed too. Its tenant offers again 30 s later.
+- Up to 3,970 scan tasks waited for memory. The nodes read 320 GB from the bucket, only 20 GB of it for searches.
+- The stores need more than 192 GB for ten minutes of such a run.
+
 ## Run 3: a control
 
 **Question.** Did run 2 fail because of its machines or because of rounds of records? Short runs on one set of machines, with and without those rounds, decide.
+
+One run each, in this order, with `--seed 305 --duration 100s --noise-start 50s` and no fault. The host took at most 1% of any node's CPU time, and the nodes were
+34 to 49% idle. All 52M lines of each run were counted exactly, and no push was refused.
+
+| | 312560e9 without rounds of records | 312560e9 | 935cc03 |
+| --- | --- | --- | --- |
+| Push p99, burst and others, ms | 279, 476 | 320, 290 | 268, 302 |
+| Common text, p50 and p99 | 114, 435 | 129, 406 | 157, 467 |
+| Histogram, p50 and p99 | 87, 592 | 129, 486 | 145, 707 |
+| Other tenants' searches, p50 and p99 | 24, 160 | 29, 216 | 145, 1,030 |
+| µs a line, nodes only, with searches | 57.3 | 57.4 | 60.6 |
+| Bucket bytes a line, written and read | 846, 1,981 | 575, 1,344 | 780, 1,461 |
+| Level-0 copies of a line | 1.01 | 0.49 | 0.88 |
+| Failed offers | | 11 | 210 |
+
+So the machines explain the first minutes of run 2, and rounds of records stay on: they save a third of the bucket's traffic, but no CPU time.
+Whether a cluster without them would have survived run 2 is not known.
