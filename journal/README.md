@@ -13,12 +13,14 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Which codec compresses records and objects](decisions/block-codecs.md)
 - [Version 2 of blocks and objects](decisions/block-format-2.md)
 - [Block layout and the merge](decisions/block-layout-and-merge.md)
+- [Sketches of blocks, and less work on unpublished data](decisions/block-sketches.md)
 - [The bucket is the only root of trust](decisions/bucket-is-the-root-of-trust.md)
 - [Telling a copy of the bucket from the bucket](decisions/bucket-location.md)
 - [Bursts and isolation on one-core machines](decisions/burst-isolation.md)
 - [Damage in the catalog](decisions/catalog-damage.md)
 - [Evaluating pipelines on columns](decisions/column-evaluation.md)
 - [Which clock a node believes](decisions/corrected-clock.md)
+- [The cost of a byte in push decoding, merges and the final encoding](decisions/cost-per-byte.md)
 - [Templates read no clock](decisions/deterministic-templates.md)
 - [Dividing the compaction of one tenant](decisions/divided-compaction.md)
 - [Erasure](decisions/erasure.md)
@@ -26,12 +28,14 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Exact counts without a merge](decisions/exact-counts.md)
 - [A longer retention deletes the obsolete objects](decisions/expired-lines-stay-expired.md)
 - [A longer retention stores a deletion for each expiry](decisions/expiry-deletions.md)
+- [Export and import](decisions/export-and-import.md)
 - [Memory on extreme data](decisions/extreme-data-memory.md)
 - [One flow control for pushes](decisions/flow-control.md)
 - [Hot-stream spreading and forwarding](decisions/hot-stream-spreading.md)
 - [One replica that is in sync stands for its partition](decisions/in-sync-replicas.md)
 - [Incident searches on a saturated shard](decisions/incident-search.md)
 - [Volumes and cardinalities](decisions/index-endpoints.md)
+- [Rounds divide records by service](decisions/key-ranges-of-records.md)
 - [Roll-ups of label names and services](decisions/label-rollups.md)
 - [Level detection reads the whole record, and identity does not follow it](decisions/level-detection.md)
 - [The level histogram during a burst](decisions/level-histogram.md)
@@ -50,8 +54,10 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Node keys instead of a certificate authority](decisions/node-keys.md)
 - [A node's memory limit and the garbage collector](decisions/node-memory.md)
 - [Reaching the object store, and simulating it](decisions/object-store-access.md)
+- [Onboarding, query control and the audit log](decisions/onboarding.md)
 - [A node with a one-way block was never replaced](decisions/one-way-blocks.md)
 - [Long outages, full disks and ring changes, with real processes](decisions/outages-and-ring-changes.md)
+- [One overflow pool](decisions/overflow-pool.md)
 - [Overload by one tenant's burst](decisions/overload-by-a-burst.md)
 - [Small tenants share packs](decisions/packs.md)
 - [A paging cursor in place of an offset](decisions/paging-cursor.md)
@@ -65,11 +71,13 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [In a large cluster, excess searches timed out instead of getting 429](decisions/query-admission.md)
 - [Query planning](decisions/query-planning.md)
 - [Query scheduling](decisions/query-scheduling.md)
+- [Recent searches make no bucket request](decisions/recent-data-without-the-bucket.md)
 - [Which retention deletes](decisions/recorded-retention.md)
 - [Replica protocol: where it departs from the first design](decisions/replica-protocol.md)
 - [Ring controller](decisions/ring-controller.md)
 - [The ring had no evidence outside its own prefix](decisions/ring-version-marker.md)
 - [Rolling upgrades by one cluster version](decisions/rolling-upgrades.md)
+- [Hourly totals in roll-ups](decisions/rollup-totals.md)
 - [Rounds read records from the replicas](decisions/rounds-of-records.md)
 - [Publishing large tenants in rounds](decisions/rounds.md)
 - [Identity of RPC peers](decisions/rpc-identity.md)
@@ -93,21 +101,28 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Upgrade fixtures keep their pushes, and digests pin released files](decisions/upgrade-fixtures.md)
 - [CRC-32C for uploads](decisions/upload-checksum.md)
 - [Usage for billing](decisions/usage.md)
+- [Verifying many small tenants](decisions/verification-concurrency.md)
 - [A read describes one response, not the stored object](decisions/verified-reads.md)
 - [One versioned document](decisions/versioned-document.md)
 - [Web page](decisions/web-page.md)
+- [The wide suite without result caches](decisions/wide-without-result-caches.md)
+- [A MinLZ encoder that looks for matches only at word boundaries](decisions/word-anchored-lz.md)
 - [Speed of the write path](decisions/write-path-speed.md)
 
 ## measurements
 
+- [300 machines](measurements/300-machines.md)
 - [The baseline](measurements/baseline.md)
 - [Duration of CI](measurements/ci-duration.md)
 - [Where to spend compression](measurements/compaction-cost.md)
 - [What the correctness fixes cost](measurements/cost-of-the-correctness-fixes.md)
+- [An eighth of the production load](measurements/eighth-of-production.md)
 - [Fault runs on real machines](measurements/fault-runs.md)
 - [Fuzzing the parsers](measurements/fuzzing.md)
+- [Incident searches by commit](measurements/incident-searches-by-commit.md)
 - [Ingestion after rounds of records and batching](measurements/ingestion-after-rounds-of-records.md)
 - [The main job with node keys, the settings quorum and block version 3](measurements/main-job-after-the-cursors.md)
+- [Searches over 30 days](measurements/month-workload.md)
 - [Performance on regular lines](measurements/performance-on-regular-lines.md)
 - [Independent promise check](measurements/promise-check.md)
 - [A random mix of heavy loads ended nodes of 256 MiB](measurements/random-mix-of-loads.md)
