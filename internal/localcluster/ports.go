@@ -6,7 +6,11 @@ import (
 	"net"
 	"strconv"
 	"syscall"
+	"time"
 )
+
+// portReleaseTimeout bounds the wait for used ports. A port can be reported as used just after a successful probe.
+const portReleaseTimeout = time.Second
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
@@ -17,15 +21,25 @@ func CheckPorts(basePort, nodeCount int) error {
 		return fmt.Errorf("--base-port %d with %d nodes needs the ports %d to %d, but ports range from 1 to %d",
 			basePort, nodeCount, basePort, lastPort, math.MaxUint16)
 	}
+	deadline := time.Now().Add(portReleaseTimeout)
+	for port := basePort; port <= lastPort; port++ {
+		for err := probePort(port); err != nil; err = probePort(port) {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("the cluster needs the ports %d to %d; free them or pass another --base-port: %w", basePort, lastPort, err)
+			}
+			time.Sleep(portReleaseTimeout / 50)
+		}
+	}
+	return nil
+}
+
+func probePort(port int) error {
 	// A child forked meanwhile would keep the port bound until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	for port := basePort; port <= lastPort; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
-		if err != nil {
-			return fmt.Errorf("the cluster needs the ports %d to %d; free them or pass another --base-port: %w", basePort, lastPort, err)
-		}
-		listener.Close()
+	listener, err := net.Listen("tcp", formatAddress(port))
+	if err != nil {
+		return err
 	}
-	return nil
+	return listener.Close()
 }
