@@ -76,3 +76,8 @@ One run each, in this order, with `--seed 305 --duration 100s --noise-start 50s`
 
 So the machines explain the first minutes of run 2, and rounds of records stay on: they save a third of the bucket's traffic, but no CPU time.
 Whether a cluster without them would have survived run 2 is not known.
+
+## Run 4: a70f1444
+
+**Question.** No run has shown rounds of records for ten minutes on healthy machines. Do they keep up there, through the faults, and where does a push wait
+on a node that is a third idle? Execution traces are taken in addition.
