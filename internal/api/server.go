@@ -1,4 +1,3 @@
-// Package api is a node's HTTP interface: the Loki and OTLP tenant API, the operator endpoints, and access control.
 package api
 
 import (

@@ -1,5 +1,3 @@
-// Package bench drives a workload against a Ringlog cluster or VictoriaLogs, checks every answer against the record
-// of what was sent and acknowledged, and reports cost and latency. docs/benchmarking.md describes the method.
 package bench
 
 import (

@@ -1,8 +1,3 @@
-// Package catalog records in the bucket which objects hold acknowledged data: a manifest for each tenant, and for
-// each partition a ledger of its published level-0 objects. docs/formats/catalog.md describes the formats.
-//
-// Store is the protocol. It is sequential code that takes time, randomness and parallelism from an Environment and
-// holds no lock during I/O, so a simulation can replay it exactly. Catalog adds request coalescing.
 package catalog
 
 import (

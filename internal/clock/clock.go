@@ -1,14 +1,3 @@
-// Package clock provides the time of day on which a node decides validity, visibility and expiry (I11).
-//
-// No single clock is trusted. The node's wall clock, the wall clocks of a few peers and the bucket's clock vote, and
-// the time with the most support is carried forward by the monotonic clock. Peers report their uncorrected clocks, so
-// an error cannot spread. The bucket outweighs one node but not two: with any node on its side it decides a cluster of
-// three, and alone it corrects nobody.
-//
-// If the bucket or any two clocks are outvoted, nothing shows which side is right. Now then follows the vote, while the
-// decisions that can lose or hide a line take whichever time is safer: see GetEarliestTime and ConfirmTime.
-//
-// Durations and timeouts do not need this package: they use the monotonic readings of time.Now.
 package clock
 
 import (

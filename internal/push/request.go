@@ -1,5 +1,3 @@
-// Package push decodes the body of a push, in any Format, into validated, sorted runs of entries, each with its identity
-// and its derived labels. It performs no I/O.
 package push
 
 import (

@@ -1,8 +1,3 @@
-// Package ring defines the cluster's placement: its nodes, its partitions and each tenant's shuffle shard.
-//
-// The ring is one versioned object in the bucket (docs/formats/ring.md). This package holds its immutable snapshots,
-// the lookups on them and the sequential bucket operations. Package controller decides the next version without I/O,
-// and package membership runs both on a node.
 package ring
 
 import (

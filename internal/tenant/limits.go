@@ -1,5 +1,3 @@
-// Package tenant holds what operators configure for tenants: limits, from the configuration file and from overrides
-// in the bucket, and access tokens.
 package tenant
 
 import (

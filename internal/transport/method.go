@@ -1,8 +1,3 @@
-// Package transport is the RPC layer between nodes: framed, multiplexed TCP with write coalescing and optional mutual
-// TLS. docs/formats/rpc.md describes the wire format.
-//
-// A failed call may or may not have run its handler. The transport never retries. A handler's error reaches the caller
-// as a *status.Error with the same code, retry delay and text; its wrapped errors are not preserved.
 package transport
 
 import "time"

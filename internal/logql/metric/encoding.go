@@ -11,7 +11,7 @@ import (
 	"ringlog/internal/envelope"
 )
 
-// This file implements docs/formats/partial-aggregate.md. A partial may have a million series or samples, so it is not CBOR,
+// This file implements the partial aggregate of doc.go. A partial may have a million series or samples, so it is not CBOR,
 // whose reflection and allocations cost more than the scan.
 
 // partialVersion is the first byte of an encoded partial.

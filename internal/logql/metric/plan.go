@@ -1,5 +1,3 @@
-// Package metric evaluates metric queries. Each range aggregation of a query is a leaf, which workers compute as
-// mergeable partials. The operators above the leaves run on one node, on the merged partials.
 package metric
 
 import (

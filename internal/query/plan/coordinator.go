@@ -1,8 +1,3 @@
-// Package plan is the part of a query that all kinds share on the node that receives it, its coordinator.
-//
-// The coordinator takes a snapshot of the tenant's sources, which may hold copies of each other's entries, and sends each
-// source to the node that has its bytes (Scatter). It reads no index and no block. A query returns a complete answer or an
-// error (I8): if a source has disappeared, it takes a new snapshot and repeats only what it could not read.
 package plan
 
 import (

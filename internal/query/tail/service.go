@@ -1,6 +1,3 @@
-// Package tail turns the entries of a Follower into the messages of a live tail: each entry
-// is sent at most once, and one that is not sent is reported as dropped. The memory of a tail is bounded, however
-// slowly its client reads.
 package tail
 
 import (

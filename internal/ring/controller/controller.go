@@ -1,13 +1,3 @@
-// Package controller decides the next version of the ring. It is a deterministic state machine without I/O, goroutines
-// or a clock: equal sequences of calls give equal results.
-//
-// The lease holder repeats one round: it reads the ring, calls SelectTargets, polls those nodes, passes the
-// registrations that SelectRegistrations names to ObserveHolder and the replies to Decide, writes the result by
-// conditional PUT, and waits for GetRoundDelay. It performs SelectPublications in the background. All polls and reads
-// of a round must end before the next round starts.
-//
-// A decision stays safe however late it is written, because the PUT applies only to the version
-// from which it was made. A new Controller needs no state from its predecessor.
 package controller
 
 import (

@@ -1,8 +1,3 @@
-// Package membership runs the ring protocol on a node. It keeps the node's ring current, joins the cluster, competes
-// for the lease and, while it holds the lease, runs the controller.
-//
-// An idle cluster is almost silent: nodes report to the controller only when they need something, and the controller
-// polls all nodes only while something changes or fails. Its polls also announce each new ring version.
 package membership
 
 import (

@@ -1,4 +1,3 @@
-// Package compact merges the sorted runs of a tenant to their final form, and applies retention.
 package compact
 
 import (

@@ -1,5 +1,3 @@
-// Package merge rewrites stored sections of a tenant as sorted runs without duplicates, within a memory budget and, if
-// they are large, on several nodes. It uploads objects, and leaves their commit to the caller.
 package merge
 
 import (

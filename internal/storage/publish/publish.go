@@ -1,8 +1,3 @@
-// Package publish merges level-0 objects into sorted runs, commits those to the tenants' manifests, and then records the
-// level-0 objects in their ledgers. It keeps every entry: only package compact expires.
-//
-// A partition merges the sections of a small tenant itself, to unchecked runs in the fast encoding. It offers those of a
-// large tenant to that tenant's owner; see round.go.
 package publish
 
 import (

@@ -1,13 +1,3 @@
-// Package repair brings a damaged catalog back to a state in which queries are right:
-//
-//   - rebuild.go replaces a missing, outdated or corrupt manifest or ledger.
-//   - abandon.go gives up a missing or corrupt data object.
-//   - recovery.go publishes the level-0 objects of partitions whose replicas cannot.
-//   - salvage.go completes the catalog of a bucket that a tool has copied object by object.
-//
-// A repair cannot tell which stored objects a lost document listed. It therefore keeps all of them, and leaves the
-// duplicates to compaction. Only an operator's confirmation gives up a line. Package backup has the commands that
-// create a whole bucket.
 package repair
 
 import (

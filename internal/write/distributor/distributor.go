@@ -1,8 +1,3 @@
-// Package distributor is the write path between a node's HTTP handler and the replicas. It forwards a push to one of
-// the tenant's distributors, decodes and admits it, encodes its records, and appends them to partitions of the
-// tenant's shard.
-//
-// Entries have an identity, so any step may be repeated on another node or partition when it is slow or fails.
 package distributor
 
 import (
