@@ -31,7 +31,7 @@ type account struct {
 	// StartBytes is the part of Latest.TotalBytes that earlier days have counted.
 	StartBytes int64    `cbor:"3,keyasint,omitempty"`
 	Counters   counters `cbor:"4,keyasint"`
-	// IsStale is set if the latest sample could not measure the tenant.
+	// IsStale is set if the latest sample could not measure all bytes of the tenant.
 	IsStale bool `cbor:"5,keyasint,omitempty"`
 }
 
@@ -39,9 +39,9 @@ func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a
 
 func (a *account) applyMeasurement(measurement Measurement) {
 	if measurement.ResetVersion != a.Latest.ResetVersion {
-		a.StartBytes = measurement.TotalBytes - a.getIngestedBytes()
+		a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - a.getIngestedBytes()
 	}
-	a.Latest, a.IsStale = measurement, false
+	a.Latest, a.IsStale = measurement, measurement.UndecidedBytes > 0
 }
 
 // applyCounters takes the sums of all processes. Those only grow, unless an object is lost.

@@ -1,13 +1,10 @@
 package usage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
@@ -22,13 +19,6 @@ const (
 	maxParallelTenants = 16
 	// maxMeasurementAttempts bounds how often a measurement restarts because one of its objects was replaced.
 	maxMeasurementAttempts = 4
-	// These limits bound the search for one tenant's duplicates. Those beyond them count until a merge removes them.
-	maxDecodedBytes = 1 << 30
-	maxObjectCount  = 4096
-	// initialKeyBytes suffices for the stream keys of most tenants.
-	initialKeyBytes = 512 << 10
-	// probeBytes is the memory of a batch of entries and of one block of a checked object.
-	probeBytes = 2 << 20
 )
 
 // Measurement describes one version of a tenant's manifest.
@@ -38,6 +28,14 @@ type Measurement struct {
 	// ResetVersion is that of catalog.IngestionCounter.
 	ResetVersion uint64 `cbor:"2,keyasint,omitempty"`
 	StoredBytes  int64  `cbor:"3,keyasint,omitempty"`
+	// UndecidedBytes is the size of the entries that were not compared with their possible copies. TotalBytes excludes them, so
+	// it is never too high. Compaction checks their objects, and a later measurement then includes the distinct ones.
+	UndecidedBytes int64 `cbor:"4,keyasint,omitempty"`
+}
+
+func (m *Measurement) excludeUndecided(rawBytes int64) {
+	m.TotalBytes -= rawBytes
+	m.UndecidedBytes += rawBytes
 }
 
 // BatchResult is the result of MeasureTenants.
@@ -104,7 +102,7 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 			measurement.TotalBytes += object.Section.RawBytes
 			measurement.StoredBytes += object.Section.Length
 			input := merge.Input{{Key: catalog.Level0Key(object.Partition, object.ID), Summary: object.Section}}
-			unchecked = append(unchecked, objectGroup{packs: []merge.Input{input}, timeRange: object.Section.TimeRange, rawBytes: object.Section.RawBytes})
+			unchecked = append(unchecked, objectGroup{packs: []merge.Input{input}, timeRange: object.Section.TimeRange})
 		}
 	}
 	for object, err := range manifest.ScanObjects(ctx, catalog.Filter{TimeRange: model.AllTime}) {
@@ -112,84 +110,19 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 			return Measurement{}, err
 		}
 		measurement.StoredBytes += object.Size
-		if !object.IsChecked && !object.IsJoined && len(unchecked) < maxObjectCount {
-			unchecked = append(unchecked, objectGroup{objects: []catalog.Object{object}, timeRange: object.Section.TimeRange, rawBytes: object.Section.RawBytes})
+		switch {
+		case object.IsChecked:
+		case len(unchecked) < m.maxObjectCount:
+			unchecked = append(unchecked, objectGroup{objects: []catalog.Object{object}, timeRange: object.Section.TimeRange})
+		default:
+			measurement.excludeUndecided(object.Section.RawBytes)
 		}
 	}
-	var decodedBytes int64
+	search := duplicateSearch{meter: m, measurement: &measurement}
 	for _, group := range joinOverlappingGroups(unchecked) {
-		if decodedBytes+group.rawBytes > maxDecodedBytes {
-			continue
-		}
-		checked, _, err := manifest.ListLeadingObjects(ctx, group.timeRange, catalog.ListLimit{ObjectCount: maxObjectCount, IsBackward: true})
-		if err != nil {
-			return Measurement{}, err
-		}
-		checked = slices.DeleteFunc(checked, func(object catalog.Object) bool { return !object.IsChecked })
-		inputs := append(merge.NewInputs(merge.GroupSortedRuns(group.objects)), group.packs...)
-		if len(inputs)+len(checked) == 1 {
-			continue
-		}
-		decodedBytes += group.rawBytes
-		if counts, err := m.countDistinctEntries(ctx, inputs, checked); err == nil {
-			measurement.TotalBytes -= group.rawBytes - counts.RawBytes
-		} else if !errors.Is(err, block.ErrMemoryLimit) {
+		if err := search.subtractGroupDuplicates(ctx, manifest, group); err != nil {
 			return Measurement{}, err
 		}
 	}
 	return measurement, nil
-}
-
-// objectGroup holds objects whose time ranges overlap. Copies have one timestamp, so no two groups share an entry.
-type objectGroup struct {
-	objects   []catalog.Object
-	packs     []merge.Input
-	timeRange model.TimeRange
-	rawBytes  int64
-}
-
-func joinOverlappingGroups(parts []objectGroup) (groups []objectGroup) {
-	slices.SortFunc(parts, func(a, b objectGroup) int { return cmp.Compare(a.timeRange.Min, b.timeRange.Min) })
-	for _, part := range parts {
-		if len(groups) == 0 || !groups[len(groups)-1].timeRange.Overlaps(part.timeRange) {
-			groups = append(groups, objectGroup{timeRange: model.EmptyTimeRange})
-		}
-		group := &groups[len(groups)-1]
-		group.objects, group.packs = append(group.objects, part.objects...), append(group.packs, part.packs...)
-		group.timeRange = group.timeRange.Union(part.timeRange)
-		group.rawBytes += part.rawBytes
-	}
-	return groups
-}
-
-// countDistinctEntries counts the entries of inputs that checked lacks. It returns block.ErrMemoryLimit if their merge is too large.
-func (m meter) countDistinctEntries(ctx context.Context, inputs []merge.Input, checked []catalog.Object) (merge.Counts, error) {
-	maxKeyBytes := (m.Memory.GetMaxBytes(memory.Compaction) - estimateMemory(inputs, 0)) / 2
-	if maxKeyBytes < initialKeyBytes {
-		return merge.Counts{}, block.ErrMemoryLimit
-	}
-	counts, err := m.countWithinLimit(ctx, inputs, checked, initialKeyBytes)
-	if errors.Is(err, block.ErrMemoryLimit) {
-		return m.countWithinLimit(ctx, inputs, checked, maxKeyBytes)
-	}
-	return counts, err
-}
-
-func estimateMemory(inputs []merge.Input, maxKeyBytes int64) int64 {
-	return merge.EstimateScanMemory(inputs) + 2*maxKeyBytes + probeBytes
-}
-
-func (m meter) countWithinLimit(ctx context.Context, inputs []merge.Input, checked []catalog.Object, maxKeyBytes int64) (merge.Counts, error) {
-	request := memory.Request{Class: m.memoryClass, Tenant: m.tenant, Bytes: estimateMemory(inputs, maxKeyBytes)}
-	reservation, err := m.Memory.Reserve(ctx, request)
-	if err != nil {
-		return merge.Counts{}, err
-	}
-	defer reservation.Release()
-	slot, err := m.Scheduler.Acquire(ctx, sched.Request{Class: m.slotClass, Tenant: m.tenant})
-	if err != nil {
-		return merge.Counts{}, err
-	}
-	defer slot.Release()
-	return merge.CountEntriesInSlot(ctx, slot, m.Store, inputs, maxKeyBytes, checked)
 }

@@ -24,7 +24,7 @@ type Row struct {
 	RefusedBytes  int64  `json:"refused_bytes"`
 	// IsFinal is set if the row never changes again.
 	IsFinal bool `json:"final"`
-	// IsStale is set if the day's latest sample could not measure the tenant. The missing bytes count at a later sample.
+	// IsStale is set if the day's latest sample could not measure all bytes of the tenant. The missing ones count at a later sample.
 	IsStale bool `json:"stale"`
 }
 

@@ -186,7 +186,7 @@ func TestFormatsMatchTheirGoldenFiles(t *testing.T) {
 	goldentest.RequireMessage[BatchResult](t, "batch_result.cbor")
 	requireGoldenDocument(t, "v1.counters", countersCodec, countersByTenant{"acme": {1, 2}})
 	requireGoldenDocument(t, "v1.day", newDayDocument(nil, "").Codec, dayRecord{IsFinal: true, Accounts: []account{
-		{Tenant: "acme", Latest: Measurement{1, 2, 3}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
+		{Tenant: "acme", Latest: Measurement{1, 2, 3, 0}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
 	}})
 }
 

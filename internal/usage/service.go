@@ -56,6 +56,9 @@ type Config struct {
 	Scheduler         *sched.Scheduler
 	Memory            *memory.Manager
 	Logger            *slog.Logger
+
+	// maxObjectCount bounds the unchecked objects of a measurement, and the checked ones of each group. New sets it.
+	maxObjectCount int
 }
 
 // Service is one node's part in recording usage. It is safe for concurrent use.
@@ -74,6 +77,7 @@ type Service struct {
 
 // New returns a Service. It starts no goroutine.
 func New(config Config) *Service {
+	config.maxObjectCount = defaultMaxObjectCount
 	return &Service{
 		config: config, countersByDay: map[time.Time]*dailyCounters{},
 		sampleLock: semaphore.NewWeighted(1), saveLock: semaphore.NewWeighted(1), recentLock: semaphore.NewWeighted(1),

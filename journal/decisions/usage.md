@@ -24,3 +24,16 @@ With `varied-mixed` for 8 tenants and a node killed, the total before and after 
 
 A salvage does not call `Area.FinishRestore`. A copy by the steps of 0d9a875 has the version marker of the open day without its document, so
 verification failed if it ran before a node had computed that day again. `Area.FinishSalvage` now does that.
+
+## Copies that were billed
+
+After node kills with resent pushes, a large tenant's usage was 0.87% too high in one of four runs on nodes of 512 MiB. The meter merged all
+overlapping unchecked objects at once, and skipped a group that did not fit, so its copies counted. Four more cases did the same: over 1 GiB to
+decode, over 4,096 unchecked objects, a truncated list of checked objects, and unchecked joined objects. A later day was credited, but a final row was wrong.
+
+| Option | Result |
+| --- | --- |
+| Fail the tenant's sample | Not built. A busy tenant on small nodes might never be measured. |
+| Compare everything | Not built. After an upgrade or a rebuild all objects are unchecked, so a sample would decode the tenant's whole log. |
+| Halve a merge that does not fit, and probe the second half against the first | Chosen for memory. The result is exact. |
+| Leave out what was not compared, and mark the row stale | Chosen for the limits on work. The total is a lower bound, and reaches the true one with compaction. |

@@ -44,12 +44,12 @@ func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, tim
 func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
 	counted ...catalog.Object,
 ) (Counts, error) {
-	return countEntries(ctx, nil, store, inputs, timeRange, maxKeyBytes, counted, nil)
+	return countEntries(ctx, nil, store, inputs, timeRange, maxKeyBytes, NewInput(counted), nil)
 }
 
-// CountEntriesInSlot is CountEntriesWithin for all times, and for a caller that holds slot.
+// CountEntriesInSlot is CountEntriesWithin for all times, and for a caller that holds slot. counted may have level-0 sections.
 func CountEntriesInSlot(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, maxKeyBytes int64,
-	counted []catalog.Object,
+	counted []Section,
 ) (Counts, error) {
 	return countEntries(ctx, slot, store, inputs, model.AllTime, maxKeyBytes, counted, nil)
 }
@@ -66,20 +66,36 @@ func (m *Merger) ListSharingObjects(ctx context.Context, object catalog.Object, 
 		return nil, err
 	}
 	defer reservation.Release()
-	isShared := map[catalog.ObjectID]bool{}
-	_, err = countEntries(ctx, nil, m.store, inputs, model.AllTime, 0, others, func(other *catalog.Object) { isShared[other.ID] = true })
-	return slices.DeleteFunc(slices.Clone(others), func(other catalog.Object) bool { return !isShared[other.ID] }), err
+	isShared := map[string]bool{}
+	_, err = countEntries(ctx, nil, m.store, inputs, model.AllTime, 0, NewInput(others), func(key string) { isShared[key] = true })
+	return slices.DeleteFunc(slices.Clone(others), func(other catalog.Object) bool { return !isShared[other.Key()] }), err
 }
 
-// countEntries is CountEntriesWithin. slot may be nil. onCopy is probe.Prober.OnCopy.
+// describeAsObjects returns what a prober needs of sections, and the bucket key for each result of Object.Key. The sequence
+// number of each ID is its index.
+func describeAsObjects(sections []Section) (objects []catalog.Object, bucketKeys map[string]string) {
+	bucketKeys = map[string]string{}
+	for index, stored := range sections {
+		object := catalog.Object{ID: catalog.ObjectID{Sequence: uint64(index)}, Section: stored.Summary, MinKey: stored.minKey, MaxKey: stored.maxKey}
+		if object.MaxKey == nil {
+			// This follows every stream key, since no label has an empty name.
+			object.MaxKey = []byte{model.KeySeparator, model.KeySeparator, model.KeySeparator}
+		}
+		objects, bucketKeys[object.Key()] = append(objects, object), stored.Key
+	}
+	return objects, bucketKeys
+}
+
+// countEntries is CountEntriesWithin. slot may be nil. onCopy, if not nil, gets the key of the section that has a copy.
 func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
-	counted []catalog.Object, onCopy func(*catalog.Object),
+	counted []Section, onCopy func(key string),
 ) (counts Counts, err error) {
 	defer recovery.RecoverTo(&err)
 	runRead := func(read func() error) error { return slot.RunBlocking(ctx, read) }
-	fetchDirectly := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
+	objects, bucketKeys := describeAsObjects(counted)
+	fetchDirectly := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), bucketKeys[key]) })
 	fetch := func(reads []block.Read) error { return runRead(func() error { return fetchDirectly(reads) }) }
-	prober := probe.New(counted, probe.NewFinder(fetch), func(run model.Run, results []probe.Result, probeError error) error {
+	prober := probe.New(objects, probe.NewFinder(fetch), func(run model.Run, results []probe.Result, probeError error) error {
 		for index, entry := range run.Entries {
 			if probeError == nil && results[index] == probe.Absent {
 				counts.Add(Counts{DistinctEntries: 1, RawBytes: int64(len(entry.Line) + len(entry.Metadata))})
@@ -87,7 +103,9 @@ func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, i
 		}
 		return probeError
 	})
-	prober.OnCopy = onCopy
+	if onCopy != nil {
+		prober.OnCopy = func(object *catalog.Object) { onCopy(counted[object.ID.Sequence].Key) }
+	}
 	merges := [][]Input{inputs}
 	if len(inputs) == 1 && inputs[0][0].IsJoined {
 		if merges, err = listBlockMerges(ctx, store, inputs[0][0]); err != nil {
