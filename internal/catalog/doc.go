@@ -44,7 +44,7 @@
 // root and its new pages are then copied to the tenant's first two workers, and the replicas get a receipt with the
 // root's version, which their replies require instead of a mark. A mark is still needed for what left a replica without
 // a receipt or before its start, for a partition that has left the tenant's shard, and if a replica answers alone. A
-// new ring version invalidates cached copies too, and a rebuild replaces them first.
+// rebuild starts a new ring.State.ManifestEpoch, which invalidates all copies.
 //
 // # Damage
 //

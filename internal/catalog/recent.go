@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"ringlog/internal/model"
 )
@@ -16,9 +17,14 @@ import (
 //
 // A root is copied only once it is marked, and each marked version covers the entries of all earlier ones. So the version of a copy
 // proves that it suffices, however old the copy is. Any step may fail, which only costs a query a read of the bucket.
+//
+// A rollback of the bucket repeats versions, and its repair, a rebuild, sends no receipt. So a rebuild starts a new manifest epoch
+// in the ring. The key of a root's copy has the epoch that the committer knew before its commit, and queries ask for that of their ring.
 
 // Peers connects a Store to the other nodes. No method waits long for a node that is slow or down.
 type Peers interface {
+	// GetManifestEpoch returns the ManifestEpoch of this node's ring.
+	GetManifestEpoch() uint64
 	// PrefetchObjects has objects of one tenant cached on the nodes that scan them.
 	PrefetchObjects(ctx context.Context, objects []Object)
 	// StoreCopy returns whether CompareRoots has found a conflict on any node.
@@ -40,7 +46,16 @@ type Copy struct {
 }
 
 // formatRootCopyKey returns a key under the tenant's prefix, so that an erasure of the tenant's cached objects selects it.
-func formatRootCopyKey(tenant string) string { return formatTenantPrefix(tenant) + "root" }
+func formatRootCopyKey(tenant string, manifestEpoch uint64) string {
+	return formatTenantPrefix(tenant) + "root-" + strconv.FormatUint(manifestEpoch, 10)
+}
+
+func (s *Store) getManifestEpoch() uint64 {
+	if s.peers == nil {
+		return 0
+	}
+	return s.peers.GetManifestEpoch()
+}
 
 // CompareRoots reports whether c should replace held, the Data of a copy with the same key. Concurrent commits may send their roots
 // in any order. But if the root with the higher version lacks c.Sources, the bucket may have been rolled back, and neither may be used.
@@ -77,15 +92,15 @@ func (s *Store) prefetchObjects(ctx context.Context, added []Object) {
 	}
 }
 
-// announceCommit is steps 2 and 3 for m, which includes change.
-func (m *Manifest) announceCommit(ctx context.Context, change Change) {
+// announceCommit is steps 2 and 3 for m, which includes change and was current after manifestEpoch began.
+func (m *Manifest) announceCommit(ctx context.Context, change Change, manifestEpoch uint64) {
 	s := m.store
 	isRecent := func(object Object) bool { return s.IsRecent(object.Section.TimeRange.Max) }
 	if !s.IsRecent(m.snapshot.Value.Tree.summarize().TimeRange.Max) && !slices.ContainsFunc(change.Remove, isRecent) {
 		return
 	}
 	data, err := rootCodec.Encode(m.snapshot.Value, m.Version())
-	if err != nil || s.peers.StoreCopy(ctx, Copy{m.tenant, formatRootCopyKey(m.tenant), data, change.Sources}) {
+	if err != nil || s.peers.StoreCopy(ctx, Copy{m.tenant, formatRootCopyKey(m.tenant, manifestEpoch), data, change.Sources}) {
 		return
 	}
 	receipts := make([]model.CommitReceipt, len(change.Sources))
@@ -93,18 +108,6 @@ func (m *Manifest) announceCommit(ctx context.Context, change Change) {
 		receipts[index] = model.CommitReceipt{Partition: source.Partition, IDs: source.IDs, Tenant: m.tenant, ManifestVersion: m.Version()}
 	}
 	s.peers.SendReceipts(ctx, receipts)
-}
-
-// announceRebuild replaces the copies of the tenant's root. After a rollback of the bucket, their versions may prove nothing.
-func (s *Store) announceRebuild(ctx context.Context, tenant string) error {
-	if s.peers == nil {
-		return nil
-	}
-	rebuilt, err := s.ReadManifest(ctx, tenant)
-	if err == nil {
-		rebuilt.announceCommit(ctx, Change{})
-	}
-	return err
 }
 
 // AnnouncePacks tells the replicas that each section of packs, which is not empty, has all entries of its tenant that inputs have.
@@ -126,8 +129,8 @@ func (s *Store) AnnouncePacks(ctx context.Context, inputs, packs []model.Level0O
 type Requirement struct {
 	MinVersion uint64
 	Marks      Marks
-	// CopyMarks also invalidates a cached copy of a root, but requires no read of the bucket.
-	CopyMarks Marks
+	// ManifestEpoch is that of the query's ring. It selects the copies of the root.
+	ManifestEpoch uint64
 }
 
 // GetRecentManifest returns a manifest that satisfies requirement, or else one that is fresh enough for fallbackMarks. It reads
@@ -152,8 +155,8 @@ func (c *Catalog) GetRecentManifest(ctx context.Context, tenant string, requirem
 
 // getRootCopy caches a copy by the rules for a root from the bucket, so that queries follow compactions and expiries.
 func (c *Catalog) getRootCopy(ctx context.Context, tenant string, requirement Requirement) (*Manifest, error) {
-	key := formatRootCopyKey(tenant)
-	required := max(c.freshness.observeMarks(tenant, requirement.Marks), c.freshness.observeMarks(tenant, requirement.CopyMarks))
+	key := formatRootCopyKey(tenant, requirement.ManifestEpoch)
+	required := c.freshness.observeMarks(tenant, requirement.Marks)
 	if cached := c.getCachedRoot(key, required); cached != nil && !c.isExpired(cached) && cached.snapshot.Version >= requirement.MinVersion {
 		return c.newManifest(tenant, cached.snapshot), nil
 	}

@@ -157,6 +157,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	change.Remove = slices.SortedFunc(slices.Values(change.Remove), compareObjects)
 
 	t.store.prefetchObjects(ctx, change.Add)
+	manifestEpoch := t.store.getManifestEpoch()
 	base, err := t.refreshBase(ctx)
 	if err != nil {
 		return nil, err
@@ -186,7 +187,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	if err != nil {
 		return nil, fmt.Errorf("commit to the manifest of tenant %q: %w", t.tenant, err)
 	}
-	committed.announceCommit(ctx, change)
+	committed.announceCommit(ctx, change, manifestEpoch)
 	for index := range change.Remove {
 		obsoleteKeys = append(obsoleteKeys, change.Remove[index].Key())
 	}

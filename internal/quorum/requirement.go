@@ -10,7 +10,7 @@ import (
 
 // getRequirement returns the Requirement of listing, which has the responses of each partition of the tenant's read set.
 func (c *Client) getRequirement(listing *Listing, tenant string, minTimestamp int64, responses [][]listResponse) *catalog.Requirement {
-	requirement := &catalog.Requirement{Marks: catalog.Marks{}, CopyMarks: catalog.Marks{"ring": listing.Ring.Version}}
+	requirement := &catalog.Requirement{Marks: catalog.Marks{}, ManifestEpoch: listing.Ring.ManifestEpoch}
 	for index, partition := range listing.Ring.GetReadSet(tenant) {
 		// A replica knows only its own releases. One that answers alone may never have held a published record (T25).
 		if len(responses[index]) < model.QuorumSize || listing.PublishedThrough == math.MaxInt64 {

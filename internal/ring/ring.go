@@ -91,6 +91,8 @@ type State struct {
 	// GenerationFloor is set by a repair. It exceeds every generation that was used before, so a node whose generation
 	// is below it may replace its missing or old registration.
 	GenerationFloor uint64 `json:"generation_floor,omitzero"`
+	// ManifestEpoch is the last version that AdvanceVersion wrote. Queries use no copy of a manifest from an earlier epoch.
+	ManifestEpoch uint64 `json:"manifest_epoch,omitzero"`
 	// Recovering is set from Rebuild until the data of the forgotten partitions is published.
 	Recovering bool `json:"recovering,omitzero"`
 	// TimeCorrections is oldest first. The first one also stands for those that no longer fit.

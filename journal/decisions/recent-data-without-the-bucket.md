@@ -49,8 +49,11 @@ On 282 machines without this change, that read added 270 ms, because the proof t
 ## What failed
 
 - **Ignoring the ring version hid a rebuild.** An independent test restored a root together with its marker. After `admin rebuild`, recent searches omitted the recovered
-  lines until their cached root expired. The ring version now applies to any root that a mark requires, which costs a GET for each tenant and coordinator, and to cached copies.
-  A holder that misses both a commit with a repeated version and the rebuild still serves its old copy, until the tenant's next commit.
+  lines until their cached root expired. The ring version now applies to any root that a mark requires, which costs a GET for each tenant and coordinator.
+- **Replacing the copies at a rebuild relied on a message that may be lost.** A holder that missed both a commit with a repeated version and the rebuild served its old
+  copy until the tenant's next commit. A higher version for the rebuilt root does not help: it had one, but no replica required it. A rebuild now starts a *manifest epoch* in
+  the ring, which is part of a copy's key. Every tenant then reads its root from the bucket until its next commit. A minimum version for each rebuilt tenant would spare the
+  others, but the ring could never drop one without trusting a clock.
 - **The catch-up misses the targets.** Flushes and rounds saturate the cores just when searches are dearest. The guess that the demotion of long tasks to the scan class
   causes the collapse explains a part of it at most. Untried: a stricter pace for all three replicas together, and the final encoding to the local disk during the outage.
 - **Waiting for page copies** lengthened the time between the read and the write of a root. With a silent holder, 3 of 1,000 simulated seeds did not finish publishing.

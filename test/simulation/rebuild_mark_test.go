@@ -45,10 +45,11 @@ func newRestoredRootTrap(t *testing.T) *trap {
 	return s
 }
 
-// requireRepair lets the client cache a root, rebuilds the manifest, and then requires every entry from each pair of replicas.
+// requireRepair lets the client cache a root, rebuilds the manifest, heals the network, and then requires every entry from each pair of replicas.
 func (s *trap) requireRepair() {
 	s.learnMarks()
 	s.rebuildManifest()
+	s.getExtraDelay = nil
 	s.runFor(time.Second)
 	s.isDeleted = func(*entry) bool { return false }
 	s.learnMarks()
@@ -71,5 +72,15 @@ func TestT3RebuildReplacesTheCopiesOfTheRoot(t *testing.T) {
 	s.setDelay(controlMessage, func(int, int) time.Duration { return dropped })
 	s.publishEntry()
 	s.getExtraDelay = nil
+	s.requireRepair()
+}
+
+// The holders miss the commit that repeats the version of their copies, and every message of the rebuild.
+func TestT3RebuildInvalidatesTheCopiesOfUnreachableHolders(t *testing.T) {
+	s := newRestoredRootTrap(t)
+	s.restartOn(s.a, s.getDisk(s.a))
+	s.waitUntilReady(s.a)
+	s.setDelay(controlMessage, func(int, int) time.Duration { return dropped })
+	s.publishEntry()
 	s.requireRepair()
 }

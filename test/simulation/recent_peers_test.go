@@ -30,6 +30,13 @@ func (p recentPeers) listHolders(tenant string) []ring.Node {
 	return p.Current().GetWorkers(tenant, 2)
 }
 
+func (p recentPeers) GetManifestEpoch() uint64 {
+	if current := p.Current(); current != nil {
+		return current.ManifestEpoch
+	}
+	return 0
+}
+
 func (p recentPeers) StoreCopy(_ context.Context, stored catalog.Copy) (hasAnyConflict bool) {
 	for _, holder := range p.listHolders(stored.Tenant) {
 		hasConflict, _ := awaitNode(p.world, controlMessage, holder.GetPeer(), func(n *node) bool { return n.storeCopy(stored) })

@@ -32,6 +32,14 @@ func (s *Service) listCopyHolders(tenant string) (holders []model.Peer) {
 	return holders
 }
 
+// GetManifestEpoch implements catalog.Peers.
+func (s *Service) GetManifestEpoch() uint64 {
+	if current := s.config.Rings.Current(); current != nil {
+		return current.ManifestEpoch
+	}
+	return 0
+}
+
 // StoreCopy implements catalog.Peers.
 func (s *Service) StoreCopy(ctx context.Context, stored catalog.Copy) (hasConflict bool) {
 	return s.sendCopy(ctx, stored, replyTimeout)
