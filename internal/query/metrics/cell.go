@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -36,8 +37,8 @@ type scannedBatch struct {
 	sources []plan.Source
 	*scanResult
 	// list and copies are the decoded Fingerprints and Copies.
-	list   *fingerprintList
-	copies []entryCopy
+	list   *deduplicate.FingerprintList
+	copies []deduplicate.Copy
 }
 
 func (c *cellQuery) aggregateCell(ctx context.Context) error {
@@ -124,9 +125,9 @@ func (c *cellQuery) listFingerprints(ctx context.Context, probed []plan.Source) 
 		Procedure: scanProcedure, Sources: sources, IsLight: c.isLight,
 	}, func(indexes []int, parameters *scanParameters) {
 		bounds := c.cell
-		bounds.TimeRange = getTimeRange(getElements(sources, indexes))
+		bounds.TimeRange = plan.GetTimeRange(getElements(sources, indexes))
 		parameters.Step = stepList
-		parameters.ProbedRange = getTimeRange(selectSources(probed, bounds))
+		parameters.ProbedRange = plan.GetTimeRange(selectSources(probed, bounds))
 	})
 	c.batches = append(c.batches, batches...)
 	return err
@@ -149,18 +150,18 @@ func (c *cellQuery) scatterTasks(
 		return nil, nil
 	}
 	var listedBytes int64
-	var origins originRange
+	var origins deduplicate.OriginRange
 	job.Prepare = c.newPrepareFunc(prepare)
 	job.Collect = func(indexes []int, parameters *scanParameters, result *scanResult) error {
 		listedBytes += result.ListedBytes
-		origins.addRange(result.Origins)
+		origins.AddRange(result.Origins)
 		if len(batches) > 0 {
 			listedBytes += int64(len(result.Partial)) // Many partials may each have all series.
 		}
 		if listedBytes > c.maxBytes || result.ListedBytes > parameters.MaxListedBytes {
 			return c.newSizeError(result.MiddleKey, origins)
 		}
-		copies, err := decodeCopies(result.Copies)
+		copies, err := deduplicate.DecodeCopies(result.Copies)
 		if err != nil {
 			return err
 		}
@@ -205,11 +206,11 @@ func (c *cellQuery) mergeBatches(ctx context.Context, target mergedAggregate, ba
 	return nil
 }
 
-func (c *cellQuery) newSizeError(middleKey model.StreamKey, origins originRange) error {
+func (c *cellQuery) newSizeError(middleKey model.StreamKey, origins deduplicate.OriginRange) error {
 	if halves, isDivisible := c.halveCell(middleKey); isDivisible {
-		return &cellSizeError{halves, [2]entryShard{c.shard, c.shard}}
+		return &cellSizeError{halves, [2]deduplicate.Shard{c.shard, c.shard}}
 	}
-	if shards, isDivisible := c.shard.halve(origins, countEntries(c.sources)); isDivisible {
+	if shards, isDivisible := c.shard.Halve(origins, plan.CountEntries(c.sources)); isDivisible {
 		return &cellSizeError{[2]wire.Cell{c.cell, c.cell}, shards}
 	}
 	return errLimitLifted

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/recovery"
 	"ringlog/internal/storage/probe"
@@ -14,12 +15,12 @@ import (
 type comparison struct {
 	// sources is those of the cell's batches, in order. lists has their fingerprints.
 	sources []plan.Source
-	lists   []*fingerprintList
+	lists   []*deduplicate.FingerprintList
 	// shared holds, for each of sources, its fingerprints that another one has too.
 	shared [][]probe.Fingerprint
 	// probed is the objects of the base within whose bounds router has a fingerprint.
 	probed []plan.Source
-	router *probeRouter
+	router *deduplicate.ProbeRouter
 
 	baseBatches, overlayBatches []*scannedBatch
 }
@@ -33,7 +34,7 @@ func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) erro
 	if err := c.identifyCandidates(ctx, compared); err != nil {
 		return err
 	}
-	var duplicates [][]entryCopy
+	var duplicates [][]deduplicate.Copy
 	err := c.runStep(ctx, countListedBytes(compared.baseBatches)+countListedBytes(compared.overlayBatches), func(func() error) error {
 		duplicates = compared.listDuplicates()
 		return nil
@@ -49,7 +50,7 @@ func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) erro
 	}
 	batches, err := c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
 		parameters.Step = lastStep
-		parameters.Duplicates = encodeCopies(slices.Concat(getElements(duplicates, indexes)...))
+		parameters.Duplicates = deduplicate.EncodeCopies(slices.Concat(getElements(duplicates, indexes)...))
 	})
 	if err != nil {
 		return err
@@ -72,7 +73,7 @@ func newSparseJob[Item any](sources []plan.Source, items [][]Item) (job plan.Job
 func (m *comparison) findCandidates(batches []*scannedBatch, checkpoint func() error) (err error) {
 	for _, batch := range batches {
 		if batch.list == nil {
-			batch.list, err = decodeFingerprints(batch.Fingerprints, len(batch.sources))
+			batch.list, err = deduplicate.DecodeFingerprints(batch.Fingerprints, len(batch.sources))
 			batch.Fingerprints = nil
 		}
 		if err := cmp.Or(err, checkpoint()); err != nil {
@@ -81,9 +82,9 @@ func (m *comparison) findCandidates(batches []*scannedBatch, checkpoint func() e
 		m.sources = append(m.sources, batch.sources...)
 		m.lists = append(m.lists, batch.list)
 	}
-	m.router = newProbeRouter(m.lists)
-	m.probed = slices.DeleteFunc(m.probed, func(source plan.Source) bool { return !m.router.overlapsObject(source.Section.Object) })
-	m.shared, err = findSharedFingerprints(m.lists, checkpoint)
+	m.router = deduplicate.NewProbeRouter(m.lists)
+	m.probed = slices.DeleteFunc(m.probed, func(source plan.Source) bool { return !m.router.OverlapsObject(source.Section.Object) })
+	m.shared, err = deduplicate.FindSharedFingerprints(m.lists, checkpoint)
 	return err
 }
 
@@ -93,20 +94,15 @@ func (c *cellQuery) identifyCandidates(ctx context.Context, m *comparison) error
 	group.Go(func() (err error) {
 		job := plan.Job[scanParameters, scanResult]{Procedure: probeProcedure, Sources: m.probed, IsLight: true}
 		m.baseBatches, err = c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
-			parameters.Candidates = m.router.selectEntries(getElements(m.probed, indexes)).encode()
+			parameters.Candidates = m.router.SelectEntries(getElements(m.probed, indexes)).Encode()
 		})
 		return err
 	})
 	group.Go(func() (err error) {
 		job, shared := newSparseJob(m.sources, m.shared)
 		m.overlayBatches, err = c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
-			list := newFingerprintList()
-			for _, fingerprint := range slices.Concat(getElements(shared, indexes)...) {
-				list.add(fingerprint, noKey)
-			}
-			list.endSource()
 			parameters.Step = stepIdentify
-			parameters.Candidates = list.encode()
+			parameters.Candidates = deduplicate.EncodeFingerprints(slices.Concat(getElements(shared, indexes)...))
 		})
 		return err
 	})
@@ -114,69 +110,28 @@ func (c *cellQuery) identifyCandidates(ctx context.Context, m *comparison) error
 }
 
 // listDuplicates returns, for each of m.sources, the copies that it must not count if it has them.
-func (m *comparison) listDuplicates() [][]entryCopy {
-	duplicates := make([][]entryCopy, len(m.sources))
-	m.addBaseCopies(duplicates)
-	if len(m.overlayBatches) == 0 {
-		return duplicates
+func (m *comparison) listDuplicates() [][]deduplicate.Copy {
+	var baseCopies, overlayCopies [][]deduplicate.Copy
+	for _, batch := range m.baseBatches {
+		baseCopies = append(baseCopies, batch.copies)
 	}
-	indexes := make(map[plan.Source]int, len(m.sources))
-	for index, source := range m.sources {
-		indexes[source] = index
-	}
-	// firstCopies holds the copy of each entry that precedes the others seen so far. Its Source is an index in m.sources.
-	firstCopies := map[probe.Digest]*entryCopy{}
-	for _, batch := range m.overlayBatches {
-		for index := range batch.copies {
-			later := &batch.copies[index]
-			later.Source = indexes[batch.sources[later.Source]]
-			first := firstCopies[later.Digest]
-			if first == nil || cmp.Or(cmp.Compare(later.Arrival, first.Arrival), cmp.Compare(later.Position, first.Position)) < 0 {
-				firstCopies[later.Digest] = later
-				later = first
+	if len(m.overlayBatches) > 0 {
+		indexes := indexSources(m.sources)
+		for _, batch := range m.overlayBatches {
+			for index := range batch.copies {
+				found := &batch.copies[index]
+				found.Source = indexes[batch.sources[found.Source]]
 			}
-			if later != nil {
-				duplicates[later.Source] = append(duplicates[later.Source], *later)
-			}
+			overlayCopies = append(overlayCopies, batch.copies)
 		}
 	}
-	return duplicates
+	return deduplicate.ListDuplicates(m.lists, baseCopies, overlayCopies)
 }
 
-// addBaseCopies adds each entry that the probe found to the duplicates of all sources that have its fingerprint.
-func (m *comparison) addBaseCopies(duplicates [][]entryCopy) {
-	type match struct {
-		copies []entryCopy
-		// nextSource is the first source that does not have copies in its duplicates yet.
-		nextSource int
+func indexSources(sources []plan.Source) map[plan.Source]int {
+	indexes := make(map[plan.Source]int, len(sources))
+	for index, source := range sources {
+		indexes[source] = index
 	}
-	matches := map[probe.Fingerprint]*match{}
-	for _, batch := range m.baseBatches {
-		for _, found := range batch.copies {
-			matched := matches[found.getFingerprint()]
-			if matched == nil {
-				matched = &match{}
-				matches[found.getFingerprint()] = matched
-			}
-			found.Source = baseSource
-			matched.copies = append(matched.copies, found)
-		}
-	}
-	if len(matches) == 0 {
-		return
-	}
-	filter := make(repeatFilter, len(matches))
-	for fingerprint := range matches {
-		index, mask := filter.locate(fingerprint)
-		filter[index].seen |= mask
-	}
-	for source, fingerprint := range listFingerprints(m.lists...) {
-		if index, mask := filter.locate(fingerprint); filter[index].seen&mask != mask {
-			continue
-		}
-		if matched := matches[fingerprint]; matched != nil && matched.nextSource <= source {
-			duplicates[source] = append(duplicates[source], matched.copies...)
-			matched.nextSource = source + 1
-		}
-	}
+	return indexes
 }

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -102,7 +103,7 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggrega
 	listed := l.tracker.GetSnapshot()
 	sources := plan.ListSources(listed)
 	if !l.dependsOnOrder {
-		l.base = selectBase(sources)
+		l.base = deduplicate.SelectBase(sources)
 	}
 	for _, source := range l.base {
 		l.isBase[source.GetKey()] = true

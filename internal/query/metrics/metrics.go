@@ -1,5 +1,5 @@
 // Package metrics answers metric queries. Each source is aggregated on the node that has its bytes, without a merge, and
-// each entry still counts once (I13).
+// each entry still counts once (I13). This package runs the round trips; package deduplicate decides which copies count.
 //
 // The sources of a leaf are divided in two. The base is objects that share no entry with each other: the checked ones, and
 // each unchecked sorted run that is most of the data of its time. Workers aggregate it from summaries where they can, and

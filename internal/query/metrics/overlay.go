@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -17,7 +18,7 @@ import (
 // overlay is the sources of a snapshot that overlap a cell and are not in the base.
 type overlay struct {
 	cell    wire.Cell
-	shard   entryShard
+	shard   deduplicate.Shard
 	listed  *snapshot.Snapshot
 	sources []plan.Source
 }
@@ -25,7 +26,7 @@ type overlay struct {
 // cellSizeError means that a cell must be replaced by its halves, each with its shard.
 type cellSizeError struct {
 	halves [2]wire.Cell
-	shards [2]entryShard
+	shards [2]deduplicate.Shard
 }
 
 func (*cellSizeError) Error() string { return "the cell has too many entries" }
@@ -38,8 +39,8 @@ func (l *leafQuery) aggregateOverlay(ctx context.Context, whole overlay) error {
 	c := &cellQuery{leafQuery: l, overlay: whole}
 	// Only a scan tells how many entries the query selects. A cut that few sources span costs less than finding out.
 	halves, spanningCount := whole.halveTime()
-	shards := [2]entryShard{whole.shard, whole.shard}
-	if entryCount := countEntries(whole.sources); entryCount*fingerprintBytes <= l.CellBytes || spanningCount > entryCount/8 {
+	shards := [2]deduplicate.Shard{whole.shard, whole.shard}
+	if entryCount := plan.CountEntries(whole.sources); entryCount*deduplicate.FingerprintBytes <= l.CellBytes || spanningCount > entryCount/8 {
 		err := c.aggregateCell(ctx)
 		tooLarge, mustDivide := errors.AsType[*cellSizeError](err)
 		if !mustDivide {
@@ -55,7 +56,7 @@ func (l *leafQuery) aggregateOverlay(ctx context.Context, whole overlay) error {
 	return group.Wait()
 }
 
-func (o overlay) restrictTo(cell wire.Cell, shard entryShard) overlay {
+func (o overlay) restrictTo(cell wire.Cell, shard deduplicate.Shard) overlay {
 	return overlay{cell, shard, o.listed, selectSources(o.sources, cell)}
 }
 
@@ -78,7 +79,7 @@ func (o overlay) halveCell(middleKey model.StreamKey) (halves [2]wire.Cell, isDi
 		middleKey = append(slices.Clip(middleKey), 0)
 	}
 	halves, spanningCount := o.halveTime()
-	if o.cell.Keys.Contains(middleKey) && spanningCount > countEntries(o.sources)/2 {
+	if o.cell.Keys.Contains(middleKey) && spanningCount > plan.CountEntries(o.sources)/2 {
 		halves = [2]wire.Cell{o.cell, o.cell}
 		halves[0].Keys.To = middleKey
 		halves[1].Keys.From = middleKey
@@ -90,7 +91,7 @@ func (o overlay) halveCell(middleKey model.StreamKey) (halves [2]wire.Cell, isDi
 // halveTime also returns the number of entries of the sources that are in both halves, or math.MaxInt64 if all entries of the
 // cell have one timestamp.
 func (o overlay) halveTime() (halves [2]wire.Cell, spanningCount int64) {
-	occupied := getTimeRange(o.sources).Intersect(o.cell.TimeRange)
+	occupied := plan.GetTimeRange(o.sources).Intersect(o.cell.TimeRange)
 	if occupied.Min >= occupied.Max {
 		return halves, math.MaxInt64
 	}
@@ -100,7 +101,7 @@ func (o overlay) halveTime() (halves [2]wire.Cell, spanningCount int64) {
 	halves[1].TimeRange.Min = cut + 1
 	for _, source := range o.sources {
 		if timeRange := source.GetTimeRange(); timeRange.Min <= cut && cut < timeRange.Max {
-			spanningCount += getEntryCount(source)
+			spanningCount += source.GetEntryCount()
 		}
 	}
 	return halves, spanningCount

@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
+	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/storage/probe"
@@ -20,11 +21,11 @@ type probeTask struct {
 }
 
 func (p *probeTask) probeSections(ctx context.Context) error {
-	list, err := decodeFingerprints(p.parameters.Candidates, 1)
+	list, err := deduplicate.DecodeFingerprints(p.parameters.Candidates, 1)
 	if err != nil {
 		return err
 	}
-	set := list.buildSet()
+	set := list.BuildSet()
 	var refs []block.Ref
 	// firstEntries holds, for each of refs, the number of the entries before it in its object.
 	var firstEntries []int64
@@ -70,16 +71,7 @@ func (p *probeTask) addCachedCopies(rows *block.Rows, object string, firstEntry 
 	if missing := p.cache.Read(probe.GetDigestTableKey(object), []diskcache.Range{requested}); len(missing) > 0 {
 		return false
 	}
-	copies, hasher := p.copies, keyHasher{rows: rows}
-	for _, span := range rows.Spans {
-		for row := span.From; row < span.To; row++ {
-			digest, isValid := probe.ParseDigestRow(p.table[(row-from)*probe.DigestRowBytes:], rows.Timestamps[row])
-			if !isValid {
-				return false
-			}
-			copies = append(copies, describeRow(rows, hasher.hashKey(span.Stream), row, digest))
-		}
-	}
-	p.copies = copies
-	return true
+	var isValid bool
+	p.copies, isValid = deduplicate.AppendDigestTableCopies(p.copies, rows, p.table)
+	return isValid
 }

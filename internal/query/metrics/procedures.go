@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
@@ -73,19 +74,19 @@ type scanParameters struct {
 	Summaries []block.Extent `cbor:"4,keyasint,omitempty"`
 	// ProbedRange holds the timestamps whose Fingerprints need keys.
 	ProbedRange model.TimeRange `cbor:"5,keyasint"`
-	// Candidates is an encoded fingerprintList with one source.
+	// Candidates is an encoded deduplicate.FingerprintList with one source.
 	Candidates []byte `cbor:"6,keyasint,omitempty"`
-	// Duplicates is a result of encodeCopies. It is a multiset: each element stands for at most one stored copy.
+	// Duplicates is a result of deduplicate.EncodeCopies. It is a multiset: each element stands for at most one stored copy.
 	Duplicates []byte `cbor:"7,keyasint,omitempty"`
 	// MaxListedBytes ends the task when ListedBytes exceeds it. The result then has only that, MiddleKey and Origins.
 	MaxListedBytes int64 `cbor:"8,keyasint,omitempty"`
 	// CachesMatches, if not empty, says for each section whether the worker should keep its matchList.
 	CachesMatches []bool `cbor:"9,keyasint,omitempty"`
 	// Shard restricts Cell.
-	Shard entryShard `cbor:"10,keyasint"`
+	Shard deduplicate.Shard `cbor:"10,keyasint"`
 	// Sum, if not empty, is SumRequest.Parameters, and replaces Leaf.
 	Sum []byte `cbor:"11,keyasint,omitempty"`
-	// Parts is a result of encodeParts. Its parts are disjoint.
+	// Parts is a result of deduplicate.EncodeParts. Its parts are disjoint.
 	Parts []byte `cbor:"12,keyasint,omitempty"`
 	// IsBase means that the sources are objects of the base, and Cell is the whole scope of Leaf.
 	IsBase bool `cbor:"13,keyasint,omitempty"`
@@ -93,17 +94,17 @@ type scanParameters struct {
 
 type scanResult struct {
 	Partial []byte `cbor:"1,keyasint,omitempty"`
-	// Fingerprints is an encoded fingerprintList with the sources that the task has read.
+	// Fingerprints is an encoded deduplicate.FingerprintList with the sources that the task has read.
 	Fingerprints []byte `cbor:"2,keyasint,omitempty"`
-	// Copies is a result of encodeCopies.
+	// Copies is a result of deduplicate.EncodeCopies.
 	Copies []byte `cbor:"3,keyasint,omitempty"`
 	// ListedBytes is the memory of Fingerprints, Copies and Parts on the coordinator.
 	ListedBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MiddleKey is a key of the cell that divides the task's entries. It is set if ListedBytes is positive.
 	MiddleKey model.StreamKey `cbor:"5,keyasint,omitempty"`
 	// Origins bounds the origins of the listed entries, if those have one timestamp.
-	Origins originRange `cbor:"6,keyasint,omitzero"`
-	// Parts is a result of encodeParts.
+	Origins deduplicate.OriginRange `cbor:"6,keyasint,omitzero"`
+	// Parts is a result of deduplicate.EncodeParts.
 	Parts []byte `cbor:"7,keyasint,omitempty"`
 	// LimitMessage, if not empty, is the text of the *metric.LimitError that ended the task, and the only field.
 	LimitMessage string `cbor:"20,keyasint,omitempty"`

@@ -7,8 +7,8 @@ import (
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/worker"
-	"ringlog/internal/storage/probe"
 )
 
 var errTooLarge = errors.New("the task's result exceeds MaxListedBytes")
@@ -20,9 +20,9 @@ type resultBuilder struct {
 
 	// partial and fingerprints are nil unless the result has them.
 	partial      RowAggregate
-	fingerprints *fingerprintList
-	copies       []entryCopy
-	parts        []pushPart
+	fingerprints *deduplicate.FingerprintList
+	copies       []deduplicate.Copy
+	parts        []deduplicate.PushPart
 	// sectionPartial, if not nil, holds the aggregate of the current section, which partial lacks.
 	sectionPartial *metric.Partial
 	// sourceCount is the number of sources that have been read.
@@ -30,40 +30,16 @@ type resultBuilder struct {
 	middleKey   model.StreamKey
 	// hasSectionKey is set if middleKey is the middle of a section, which is better than that of a block.
 	hasSectionKey bool
-	origins       originRange
+	origins       deduplicate.OriginRange
 	// blockOrigins holds the origins of the blocks that a task with a shard has read.
 	blockOrigins *memory.Cache[blockKey, []uint64]
 	// isInShard is a scratch buffer.
 	isInShard []bool
 }
 
-// addFingerprints lists the selected rows.
-func (b *resultBuilder) addFingerprints(rows *block.Rows) error {
-	if err := rows.Load(block.PartIdentity); err != nil {
-		return err
-	}
-	for _, span := range rows.Spans {
-		key := rows.GetKey(span.Stream)
-		keyHash := probe.HashKey(key)
-		keyNumber := int64(noKey)
-		for row := span.From; row < span.To; row++ {
-			fingerprint := probe.Fingerprint{Timestamp: rows.Timestamps[row], Hash: probe.HashRow(rows, row, keyHash)}
-			if !b.parameters.ProbedRange.Contains(fingerprint.Timestamp) {
-				b.fingerprints.add(fingerprint, noKey)
-				continue
-			}
-			if keyNumber == noKey {
-				keyNumber = b.fingerprints.internKey(key)
-			}
-			b.fingerprints.add(fingerprint, keyNumber)
-		}
-	}
-	return nil
-}
-
 // addCopies lists the selected rows, of which there is at least one.
 func (b *resultBuilder) addCopies(rows *block.Rows) error {
-	return describeMarkedRows(rows, rows.MarkRows(nil), func(_ uint32, described entryCopy) {
+	return deduplicate.DescribeMarkedRows(rows, rows.MarkRows(nil), func(_ uint32, described deduplicate.Copy) {
 		described.Source = b.sourceCount
 		b.copies = append(b.copies, described)
 	})
@@ -72,7 +48,7 @@ func (b *resultBuilder) addCopies(rows *block.Rows) error {
 func (b *resultBuilder) endSource() {
 	b.sourceCount++
 	if b.fingerprints != nil {
-		b.fingerprints.endSource()
+		b.fingerprints.EndSource()
 	}
 }
 
@@ -84,9 +60,9 @@ func (b *resultBuilder) updateMiddleKey(rows *block.Rows) {
 
 func (b *resultBuilder) getListedBytes() int64 {
 	if b.fingerprints == nil {
-		return int64(entryCopyBytes*len(b.copies) + pushPartBytes*len(b.parts))
+		return int64(deduplicate.CopyBytes*len(b.copies) + deduplicate.PushPartBytes*len(b.parts))
 	}
-	return b.fingerprints.getMemoryBytes()
+	return b.fingerprints.GetMemoryBytes()
 }
 
 // checkSize accounts for the memory of the result.
@@ -118,9 +94,9 @@ func (b *resultBuilder) buildResult(scanError error) (result scanResult, err err
 	if scanError != nil {
 		return scanResult{}, scanError
 	}
-	result.Copies, result.Parts = encodeCopies(b.copies), encodeParts(b.parts)
+	result.Copies, result.Parts = deduplicate.EncodeCopies(b.copies), deduplicate.EncodeParts(b.parts)
 	if b.fingerprints != nil {
-		result.Fingerprints = b.fingerprints.encode()
+		result.Fingerprints = b.fingerprints.Encode()
 	}
 	if b.partial != nil {
 		result.Partial, err = b.partial.MarshalBinary()

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
+	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/storage/probe"
 	"ringlog/internal/storage/summary"
@@ -30,12 +31,12 @@ type scanTask struct {
 	// candidates is sorted.
 	candidates []probe.Fingerprint
 	// duplicateCounts holds the elements of Duplicates that have not been found yet.
-	duplicateCounts map[entryCopy]int
+	duplicateCounts map[deduplicate.Copy]int
 	// baseCopies holds those of them that the base has.
-	baseCopies map[probe.Digest]*entryCopy
+	baseCopies map[probe.Digest]*deduplicate.Copy
 	marks      []bool
 	// countedParts holds the elements of Parts. Each Source is that of the rows that the task has kept for it.
-	countedParts map[attemptKey][]pushPart
+	countedParts map[attemptKey][]deduplicate.PushPart
 }
 
 func (s *scanTask) scanSources(ctx context.Context, config Config) error {
@@ -96,7 +97,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 		options.SkipIdentity = false
 	}
 	if parameters.Step == stepList {
-		s.fingerprints = newFingerprintList()
+		s.fingerprints = deduplicate.NewFingerprintList()
 	}
 	if err := cmp.Or(s.decodeCandidates(), s.decodeCountedParts()); err != nil {
 		return options, err
@@ -119,27 +120,27 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 
 func (s *scanTask) decodeCandidates() error {
 	if s.parameters.Step == stepIdentify {
-		list, err := decodeFingerprints(s.parameters.Candidates, 1)
+		list, err := deduplicate.DecodeFingerprints(s.parameters.Candidates, 1)
 		if err != nil {
 			return err
 		}
-		for _, fingerprint := range listFingerprints(list) {
+		for _, fingerprint := range deduplicate.ListFingerprints(list) {
 			s.candidates = append(s.candidates, fingerprint)
 		}
 	}
-	copies, err := decodeCopies(s.parameters.Duplicates)
+	copies, err := deduplicate.DecodeCopies(s.parameters.Duplicates)
 	if err != nil {
 		return err
 	}
-	s.duplicateCounts = make(map[entryCopy]int, len(copies))
-	s.baseCopies = map[probe.Digest]*entryCopy{}
+	s.duplicateCounts = make(map[deduplicate.Copy]int, len(copies))
+	s.baseCopies = map[probe.Digest]*deduplicate.Copy{}
 	for index, duplicate := range copies {
-		if duplicate.Source == baseSource {
-			s.baseCopies[duplicate.Digest], duplicate = &copies[index], duplicate.withoutOrder()
+		if duplicate.Source == deduplicate.BaseSource {
+			s.baseCopies[duplicate.Digest], duplicate = &copies[index], duplicate.WithoutOrder()
 		}
 		duplicate.Source = 0
 		s.duplicateCounts[duplicate]++
-		s.candidates = append(s.candidates, duplicate.getFingerprint())
+		s.candidates = append(s.candidates, duplicate.GetFingerprint())
 	}
 	slices.SortFunc(s.candidates, probe.CompareFingerprints)
 	return nil
@@ -204,18 +205,18 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 		err = s.addCopies(rows)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.listsParts() {
-		err = s.addParts(rows)
+		s.parts, err = deduplicate.AppendParts(s.parts, rows, int32(s.sourceCount), s.parameters.Step == stepHashParts)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil && s.filtersByLevel {
 		// A copy that the filter rejects still makes a later one with another level a duplicate.
-		err = s.addFingerprints(rows)
+		err = s.fingerprints.AddRows(rows, s.parameters.ProbedRange)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.partial != nil {
 		s.recordMatches(rows)
 		err = s.aggregateRows(rows)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil && !s.filtersByLevel {
-		err = s.addFingerprints(rows)
+		err = s.fingerprints.AddRows(rows, s.parameters.ProbedRange)
 	}
 	if err == nil && (s.fingerprints != nil || s.parameters.Step == stepIdentify || s.listsParts()) {
 		s.addOrigins(rows)
@@ -244,13 +245,13 @@ func (s *scanTask) selectRows(rows *block.Rows) error {
 	if s.parameters.Step == stepIdentify || !slices.Contains(s.marks, true) {
 		return nil
 	}
-	err := describeMarkedRows(rows, s.marks, func(row uint32, described entryCopy) {
+	err := deduplicate.DescribeMarkedRows(rows, s.marks, func(row uint32, described deduplicate.Copy) {
 		if s.duplicateCounts[described] == 0 {
 			// If the base has the later copy, this one counts, so the level of that one is subtracted.
 			if base := s.baseCopies[described.Digest]; base != nil && described.Arrival < base.Arrival {
 				rows.Levels[row] = int64(base.Level)
 			}
-			described = described.withoutOrder()
+			described = described.WithoutOrder()
 		}
 		s.marks[row] = s.duplicateCounts[described] > 0
 		if s.marks[row] {

@@ -7,73 +7,8 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
+	"ringlog/internal/query/deduplicate"
 )
-
-// minShardEntries is the number of entries below which a shard is not divided by hash.
-const minShardEntries = 256
-
-// entryShard divides a cell with one key and one timestamp. It selects the entries with MinOrigin <= Origin < EndOrigin whose
-// hash has Index in its lowest BitCount bits. An EndOrigin of 0 is no bound. All copies of an entry lie in one shard, and the
-// zero value has all entries.
-//
-// The entries of a push are adjacent and share an origin, so a range of origins needs few blocks. A hash needs every line, so
-// it only divides a push that is too large for one shard.
-type entryShard struct {
-	_                    struct{} `cbor:",toarray"`
-	BitCount             uint8
-	Index                uint64
-	MinOrigin, EndOrigin uint64
-	// Origins, unless it is empty, is sorted and excludes all other origins.
-	Origins []uint64
-}
-
-// halve cuts at origins, which are those of the entries that exceeded the limit. A shard of one origin is cut by hash, which
-// fails if it has few of entryCount entries.
-func (s entryShard) halve(origins originRange, entryCount int64) (halves [2]entryShard, isDivisible bool) {
-	halves = [2]entryShard{s, s}
-	cut := origins.Max - (origins.Max-origins.Min)/2
-	if cut == s.MinOrigin {
-		cut++
-	}
-	if origins.HasOrigins && cut > s.MinOrigin && s.isWithinBounds(cut) {
-		halves[0].EndOrigin, halves[1].MinOrigin = cut, cut
-		return halves, true
-	}
-	halves[0].BitCount, halves[1].BitCount = s.BitCount+1, s.BitCount+1
-	halves[1].Index = s.Index | 1<<s.BitCount
-	return halves, entryCount>>s.BitCount >= minShardEntries
-}
-
-func (s entryShard) boundsOrigins() bool {
-	return s.MinOrigin > 0 || s.EndOrigin > 0 || len(s.Origins) > 0
-}
-
-func (s entryShard) containsOrigin(origin uint64) bool {
-	if !s.isWithinBounds(origin) {
-		return false
-	}
-	_, isListed := slices.BinarySearch(s.Origins, origin)
-	return isListed || len(s.Origins) == 0
-}
-
-func (s entryShard) isWithinBounds(origin uint64) bool {
-	return origin >= s.MinOrigin && (s.EndOrigin == 0 || origin < s.EndOrigin)
-}
-
-// originRange holds inclusive bounds of the origins of some entries. The zero value is empty.
-type originRange struct {
-	_          struct{} `cbor:",toarray"`
-	HasOrigins bool
-	Min, Max   uint64
-}
-
-func (r *originRange) addRange(other originRange) {
-	if !r.HasOrigins {
-		*r = other
-	} else if other.HasOrigins {
-		r.Min, r.Max = min(r.Min, other.Min), max(r.Max, other.Max)
-	}
-}
 
 // addOrigins extends b.origins by the selected rows, whose identity is loaded. Only a cell with one timestamp needs the result.
 func (b *resultBuilder) addOrigins(rows *block.Rows) {
@@ -83,7 +18,7 @@ func (b *resultBuilder) addOrigins(rows *block.Rows) {
 		}
 		for row := span.From; row < span.To; row++ {
 			origin, _ := rows.GetIdentity(row)
-			b.origins.addRange(originRange{HasOrigins: true, Min: origin, Max: origin})
+			b.origins.AddRange(deduplicate.OriginRange{HasOrigins: true, Min: origin, Max: origin})
 		}
 	}
 }
@@ -98,16 +33,16 @@ func getBlockKey(ref block.Ref) blockKey { return blockKey{ref.Object, ref.Info.
 
 // isOutsideShard reports whether the block is known to have no origin of the task's shard.
 func (b *resultBuilder) isOutsideShard(ref block.Ref) bool {
-	if !b.parameters.Shard.boundsOrigins() {
+	if !b.parameters.Shard.BoundsOrigins() {
 		return false
 	}
 	origins, isCached := b.blockOrigins.Get(getBlockKey(ref))
-	return isCached && !slices.ContainsFunc(origins, b.parameters.Shard.containsOrigin)
+	return isCached && !slices.ContainsFunc(origins, b.parameters.Shard.ContainsOrigin)
 }
 
 // cacheOrigins lets the tasks of other shards skip the block of rows. It lists the origins of all rows, selected or not.
 func (b *resultBuilder) cacheOrigins(ref block.Ref, rows *block.Rows) error {
-	if !b.parameters.Shard.boundsOrigins() || len(rows.Timestamps) == 0 {
+	if !b.parameters.Shard.BoundsOrigins() || len(rows.Timestamps) == 0 {
 		return nil
 	}
 	key := getBlockKey(ref)
@@ -131,10 +66,10 @@ func (b *resultBuilder) cacheOrigins(ref block.Ref, rows *block.Rows) error {
 // keepShardRows deselects the rows of other shards.
 func (b *resultBuilder) keepShardRows(rows *block.Rows) error {
 	shard := b.parameters.Shard
-	if shard.boundsOrigins() {
+	if shard.BoundsOrigins() {
 		err := b.filterRows(rows, block.PartIdentity, func(row uint32) bool {
 			origin, _ := rows.GetIdentity(row)
-			return shard.containsOrigin(origin)
+			return shard.ContainsOrigin(origin)
 		})
 		if err != nil {
 			return err

@@ -1,4 +1,4 @@
-package metrics
+package deduplicate
 
 import (
 	"cmp"
@@ -10,12 +10,12 @@ import (
 	"ringlog/internal/query/plan"
 )
 
-// selectBase returns objects of sources that share no entry with each other.
+// SelectBase returns objects of sources that share no entry with each other.
 //
 // Besides the checked objects, it takes each sorted run that overlaps none of them in time, and has more entries than all
 // other sources that it overlaps. Each run counts whole, so two such runs cannot overlap: each would be larger than the
 // other. A smaller run would not save fingerprints, since the sources around it would have to be probed against it.
-func selectBase(sources []plan.Source) []plan.Source {
+func SelectBase(sources []plan.Source) []plan.Source {
 	var checked []plan.Source
 	var groups [][]plan.Source
 	runs := map[uint64][]plan.Source{}
@@ -36,34 +36,12 @@ func selectBase(sources []plan.Source) []plan.Source {
 	uncheckedEntries := newOverlapCounter(slices.AppendSeq(groups, maps.Values(runs)))
 	base := checked
 	for _, run := range runs {
-		timeRange := getTimeRange(run)
-		if checkedEntries.countOverlapping(timeRange) == 0 && 2*countEntries(run) > uncheckedEntries.countOverlapping(timeRange) {
+		timeRange := plan.GetTimeRange(run)
+		if checkedEntries.countOverlapping(timeRange) == 0 && 2*plan.CountEntries(run) > uncheckedEntries.countOverlapping(timeRange) {
 			base = append(base, run...)
 		}
 	}
 	return base
-}
-
-func getEntryCount(source plan.Source) int64 {
-	if source.Record != nil {
-		return source.Record.EntryCount
-	}
-	return source.Section.Summary.EntryCount
-}
-
-func countEntries(sources []plan.Source) (count int64) {
-	for _, source := range sources {
-		count += getEntryCount(source)
-	}
-	return count
-}
-
-func getTimeRange(sources []plan.Source) model.TimeRange {
-	timeRange := model.EmptyTimeRange
-	for _, source := range sources {
-		timeRange = timeRange.Union(source.GetTimeRange())
-	}
-	return timeRange
 }
 
 // timeBound is the first or the last timestamp of a group of sources.
@@ -82,7 +60,7 @@ type overlapCounter struct {
 func newOverlapCounter(groups [][]plan.Source) overlapCounter {
 	c := overlapCounter{make([]timeBound, 1, len(groups)+1), make([]timeBound, 1, len(groups)+1)}
 	for _, group := range groups {
-		timeRange, entryCount := getTimeRange(group), countEntries(group)
+		timeRange, entryCount := plan.GetTimeRange(group), plan.CountEntries(group)
 		c.starts = append(c.starts, timeBound{timeRange.Min, entryCount})
 		c.ends = append(c.ends, timeBound{timeRange.Max, entryCount})
 	}

@@ -1,4 +1,4 @@
-package metrics
+package deduplicate
 
 import (
 	"crypto/sha256"
@@ -11,11 +11,14 @@ import (
 	"ringlog/internal/storage/probe"
 )
 
-// entryCopyBytes is the coordinator's memory for an entryCopy.
-const entryCopyBytes = 256
+// CopyBytes is the coordinator's memory for a Copy.
+const CopyBytes = 256
 
-// entryCopy describes one stored copy of an entry.
-type entryCopy struct {
+// BaseSource replaces the index of a source for what the base has.
+const BaseSource = -1
+
+// Copy describes one stored copy of an entry.
+type Copy struct {
 	// Timestamp and Hash are the fingerprint.
 	Timestamp int64
 	Hash      uint32
@@ -26,17 +29,18 @@ type entryCopy struct {
 	Arrival  int64
 	Position uint32
 	Level    model.Level
-	// Source is the index of the copy's source among those that the task has read. A duplicate has baseSource if the base has it.
+	// Source is the index of the copy's source among those that the task has read. A duplicate has BaseSource if the base has it.
 	Source int
 }
 
-func (c *entryCopy) getFingerprint() probe.Fingerprint {
+// GetFingerprint returns the fingerprint, which is equal for all copies of the entry.
+func (c *Copy) GetFingerprint() probe.Fingerprint {
 	return probe.Fingerprint{Timestamp: c.Timestamp, Hash: c.Hash}
 }
 
-// withoutOrder returns the description that stands for any copy of the entry.
-func (c *entryCopy) withoutOrder() entryCopy {
-	return entryCopy{Timestamp: c.Timestamp, Hash: c.Hash, Digest: c.Digest}
+// WithoutOrder returns the description that stands for any copy of the entry.
+func (c *Copy) WithoutOrder() Copy {
+	return Copy{Timestamp: c.Timestamp, Hash: c.Hash, Digest: c.Digest}
 }
 
 // hashedKey represents a stream key in describeRow, whose cost must not depend on the length of the labels.
@@ -63,20 +67,20 @@ func (h *keyHasher) hashKey(stream uint32) *hashedKey {
 }
 
 // describeRow returns the copy in row, without its Source. contentDigest is the result of probe.HashContent.
-func describeRow(rows *block.Rows, key *hashedKey, row uint32, contentDigest probe.Digest) entryCopy {
+func describeRow(rows *block.Rows, key *hashedKey, row uint32, contentDigest probe.Digest) Copy {
 	entry := rows.GetEntry(row)
 	identity := append(make([]byte, 0, 512), contentDigest[:]...)
 	identity = binary.LittleEndian.AppendUint64(identity, uint64(entry.Timestamp))
 	identity = binary.LittleEndian.AppendUint64(identity, entry.Origin)
 	identity = binary.LittleEndian.AppendUint32(identity, entry.Occurrence)
-	return entryCopy{
+	return Copy{
 		Timestamp: entry.Timestamp, Hash: probe.HashRow(rows, row, key.hash), Digest: sha256.Sum256(append(identity, key.digest[:]...)),
 		Arrival: entry.Arrival, Position: entry.Position, Level: entry.Level,
 	}
 }
 
-// describeMarkedRows calls visit for each selected row that is marked. It rebuilds the lines of all selected rows.
-func describeMarkedRows(rows *block.Rows, marks []bool, visit func(row uint32, described entryCopy)) error {
+// DescribeMarkedRows calls visit for each selected row that is marked. It rebuilds the lines of all selected rows.
+func DescribeMarkedRows(rows *block.Rows, marks []bool, visit func(row uint32, described Copy)) error {
 	if err := rows.Load(probe.EntryParts); err != nil {
 		return err
 	}
@@ -91,11 +95,27 @@ func describeMarkedRows(rows *block.Rows, marks []bool, visit func(row uint32, d
 	return nil
 }
 
-// copyFields is the number of the integer fields of an entryCopy.
+// AppendDigestTableCopies appends the selected rows without reading their lines. table has their digest rows, from the first
+// selected one on. If one of those is invalid, it returns copies unchanged, and false.
+func AppendDigestTableCopies(copies []Copy, rows *block.Rows, table []byte) ([]Copy, bool) {
+	extended, hasher, from := copies, keyHasher{rows: rows}, rows.Spans[0].From
+	for _, span := range rows.Spans {
+		for row := span.From; row < span.To; row++ {
+			digest, isValid := probe.ParseDigestRow(table[(row-from)*probe.DigestRowBytes:], rows.Timestamps[row])
+			if !isValid {
+				return copies, false
+			}
+			extended = append(extended, describeRow(rows, hasher.hashKey(span.Stream), row, digest))
+		}
+	}
+	return extended, true
+}
+
+// copyFields is the number of the integer fields of a Copy.
 const copyFields = 6
 
-// encodeCopies returns a frame with a column for each field, or nil if there is no copy.
-func encodeCopies(copies []entryCopy) []byte {
+// EncodeCopies returns a frame with a column for each field, or nil if there is no copy.
+func EncodeCopies(copies []Copy) []byte {
 	if len(copies) == 0 {
 		return nil
 	}
@@ -119,7 +139,8 @@ func encodeCopies(copies []entryCopy) []byte {
 	return encoder.End()
 }
 
-func decodeCopies(data []byte) ([]entryCopy, error) {
+// DecodeCopies is the inverse of EncodeCopies.
+func DecodeCopies(data []byte) ([]Copy, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
@@ -127,13 +148,13 @@ func decodeCopies(data []byte) ([]entryCopy, error) {
 	defer decoders.Put(decoder)
 	decoder.Begin(data)
 	digests := decoder.ReadSlice()
-	copies := make([]entryCopy, len(digests)/sha256.Size)
+	copies := make([]Copy, len(digests)/sha256.Size)
 	var columns [copyFields][]int64
 	for field := range columns {
 		columns[field] = decoder.ReadColumn(nil, len(copies))
 	}
 	for index := range copies {
-		copies[index] = entryCopy{
+		copies[index] = Copy{
 			Timestamp: columns[0][index], Hash: uint32(columns[1][index]), Digest: probe.Digest(digests[index*sha256.Size:]),
 			Arrival: columns[2][index], Position: uint32(columns[3][index]), Source: int(columns[4][index]), Level: model.Level(columns[5][index]),
 		}

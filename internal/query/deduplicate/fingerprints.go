@@ -1,12 +1,12 @@
-package metrics
+package deduplicate
 
 import (
 	"fmt"
 	"iter"
 	"math"
-	"math/bits"
 	"sync"
 
+	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/probe"
@@ -16,14 +16,14 @@ const (
 	// noKey is the key number of fingerprints that need no probe.
 	noKey = 0
 	// The coordinator's memory for a fingerprint, for a run, and for a key without its bytes.
-	fingerprintBytes = 24
+	FingerprintBytes = 24
 	runBytes         = 20
 	keyBytes         = 96
 )
 
-// fingerprintList holds the fingerprints of some sources, in the order of their scan. A run is consecutive fingerprints of one
+// FingerprintList holds the fingerprints of some sources, in the order of their scan. A run is consecutive fingerprints of one
 // source with one hash and one key number. A busy stream with a fine clock is one run, and takes about 3 bytes for each entry.
-type fingerprintList struct {
+type FingerprintList struct {
 	timestamps []int64
 	// Run i has the timestamps from runOffsets[i] to runOffsets[i+1].
 	runOffsets []uint32
@@ -39,21 +39,22 @@ type fingerprintList struct {
 }
 
 var (
-	fingerprintLists = sync.Pool{New: func() any { return new(fingerprintList) }}
+	fingerprintLists = sync.Pool{New: func() any { return new(FingerprintList) }}
 	encoders         = sync.Pool{New: func() any { return new(frame.Encoder) }}
 	decoders         = sync.Pool{New: func() any { return new(frame.Decoder) }}
 )
 
-func newFingerprintList() *fingerprintList {
-	l := fingerprintLists.Get().(*fingerprintList)
-	*l = fingerprintList{
+// NewFingerprintList returns an empty list, which is ready for its first source.
+func NewFingerprintList() *FingerprintList {
+	l := fingerprintLists.Get().(*FingerprintList)
+	*l = FingerprintList{
 		timestamps: l.timestamps[:0], runOffsets: append(l.runOffsets[:0], 0), hashes: l.hashes[:0], keyNumbers: l.keyNumbers[:0],
 		sourceOffsets: []uint32{0}, numbersByKey: map[string]int64{},
 	}
 	return l
 }
 
-func (l *fingerprintList) internKey(key model.StreamKey) int64 {
+func (l *FingerprintList) internKey(key model.StreamKey) int64 {
 	number := l.numbersByKey[string(key)]
 	if number == noKey {
 		l.keys.Append(key)
@@ -64,7 +65,7 @@ func (l *fingerprintList) internKey(key model.StreamKey) int64 {
 }
 
 // add appends fingerprint to the current source, unless it repeats the previous one.
-func (l *fingerprintList) add(fingerprint probe.Fingerprint, keyNumber int64) {
+func (l *FingerprintList) add(fingerprint probe.Fingerprint, keyNumber int64) {
 	if last := len(l.hashes) - 1; !l.isRunOpen || l.hashes[last] != int64(fingerprint.Hash) || l.keyNumbers[last] != keyNumber {
 		l.hashes = append(l.hashes, int64(fingerprint.Hash))
 		l.keyNumbers = append(l.keyNumbers, keyNumber)
@@ -77,21 +78,47 @@ func (l *fingerprintList) add(fingerprint probe.Fingerprint, keyNumber int64) {
 	l.runOffsets[len(l.hashes)] = uint32(len(l.timestamps))
 }
 
-func (l *fingerprintList) endSource() {
+// AddRows adds the selected rows to the current source, with their keys if they lie in probedRange.
+func (l *FingerprintList) AddRows(rows *block.Rows, probedRange model.TimeRange) error {
+	if err := rows.Load(block.PartIdentity); err != nil {
+		return err
+	}
+	for _, span := range rows.Spans {
+		key := rows.GetKey(span.Stream)
+		keyHash := probe.HashKey(key)
+		keyNumber := int64(noKey)
+		for row := span.From; row < span.To; row++ {
+			fingerprint := probe.Fingerprint{Timestamp: rows.Timestamps[row], Hash: probe.HashRow(rows, row, keyHash)}
+			if !probedRange.Contains(fingerprint.Timestamp) {
+				l.add(fingerprint, noKey)
+				continue
+			}
+			if keyNumber == noKey {
+				keyNumber = l.internKey(key)
+			}
+			l.add(fingerprint, keyNumber)
+		}
+	}
+	return nil
+}
+
+// EndSource ends the current source, and begins the next one.
+func (l *FingerprintList) EndSource() {
 	l.sourceOffsets = append(l.sourceOffsets, uint32(len(l.hashes)))
 	l.isRunOpen = false
 }
 
-func (l *fingerprintList) getMemoryBytes() int64 {
-	return int64(fingerprintBytes*len(l.timestamps) + runBytes*len(l.hashes) + keyBytes*l.keys.Len() + 2*l.keys.Size())
+// GetMemoryBytes returns the coordinator's memory for l.
+func (l *FingerprintList) GetMemoryBytes() int64 {
+	return int64(FingerprintBytes*len(l.timestamps) + runBytes*len(l.hashes) + keyBytes*l.keys.Len() + 2*l.keys.Size())
 }
 
-func (l *fingerprintList) getTimestamps(run int) []int64 {
+func (l *FingerprintList) getTimestamps(run int) []int64 {
 	return l.timestamps[l.runOffsets[run]:l.runOffsets[run+1]]
 }
 
-// encode returns l as a frame. l must not be used again.
-func (l *fingerprintList) encode() []byte {
+// Encode returns l as a frame. l must not be used again.
+func (l *FingerprintList) Encode() []byte {
 	defer fingerprintLists.Put(l)
 	for index := len(l.timestamps) - 1; index > 0; index-- {
 		l.timestamps[index] = encodeZigzag(l.timestamps[index] - l.timestamps[index-1])
@@ -112,19 +139,30 @@ func (l *fingerprintList) encode() []byte {
 	return encoder.End()
 }
 
+// EncodeFingerprints returns the encoded list that has fingerprints as its only source, without keys.
+func EncodeFingerprints(fingerprints []probe.Fingerprint) []byte {
+	list := NewFingerprintList()
+	for _, fingerprint := range fingerprints {
+		list.add(fingerprint, noKey)
+	}
+	list.EndSource()
+	return list.Encode()
+}
+
 // encodeZigzag keeps the high bytes of a column zero, although the first timestamp of a run may precede the previous one.
 func encodeZigzag(value int64) int64 { return value<<1 ^ value>>63 }
 
 func decodeZigzag(value int64) int64 { return int64(uint64(value)>>1) ^ -(value & 1) }
 
-func decodeFingerprints(data []byte, sourceCount int) (*fingerprintList, error) {
+// DecodeFingerprints decodes a list, which must have sourceCount sources.
+func DecodeFingerprints(data []byte, sourceCount int) (*FingerprintList, error) {
 	decoder := decoders.Get().(*frame.Decoder)
 	defer decoders.Put(decoder)
 	decoder.Begin(data)
 	if actual := decoder.ReadCount(math.MaxInt32); actual != sourceCount {
 		decoder.Failf("the list has %d sources, expected %d", actual, sourceCount)
 	}
-	l := &fingerprintList{sourceOffsets: decoder.ReadOffsets(nil, sourceCount, math.MaxInt32)}
+	l := &FingerprintList{sourceOffsets: decoder.ReadOffsets(nil, sourceCount, math.MaxInt32)}
 	runCount := int(l.sourceOffsets[sourceCount])
 	l.runOffsets = decoder.ReadOffsets(nil, runCount, math.MaxInt32)
 	l.hashes = decoder.ReadColumn(nil, runCount)
@@ -143,8 +181,8 @@ func decodeFingerprints(data []byte, sourceCount int) (*fingerprintList, error) 
 	return l, nil
 }
 
-// listFingerprints yields each fingerprint with the index of its source among those of all lists.
-func listFingerprints(lists ...*fingerprintList) iter.Seq2[int, probe.Fingerprint] {
+// ListFingerprints yields each fingerprint with the index of its source among those of all lists.
+func ListFingerprints(lists ...*FingerprintList) iter.Seq2[int, probe.Fingerprint] {
 	return func(yield func(int, probe.Fingerprint) bool) {
 		source := 0
 		for _, list := range lists {
@@ -162,63 +200,9 @@ func listFingerprints(lists ...*fingerprintList) iter.Seq2[int, probe.Fingerprin
 	}
 }
 
-// repeatFilter is a Bloom filter of the fingerprints that were added, beside one of those that were added again.
-type repeatFilter []struct{ seen, repeated uint64 }
-
-// fingerprintsPerWord gives about 0.1% of false repetitions.
-const fingerprintsPerWord = 3
-
-func (f repeatFilter) locate(fingerprint probe.Fingerprint) (index, mask uint64) {
-	high, low := bits.Mul64(uint64(fingerprint.Timestamp)^uint64(fingerprint.Hash)*0x9E3779B97F4A7C15, 0xD6E8FEB86659FD93)
-	hash := (high ^ low) * 0x94D049BB133111EB
-	index, _ = bits.Mul64(hash, uint64(len(f)))
-	return index, 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64)
-}
-
-// findSharedFingerprints returns, for each source of lists, those of its fingerprints that another source has too.
-func findSharedFingerprints(lists []*fingerprintList, checkpoint func() error) ([][]probe.Fingerprint, error) {
-	var fingerprintCount, sourceCount int
+func countSources(lists []*FingerprintList) (count int) {
 	for _, list := range lists {
-		fingerprintCount += len(list.timestamps)
-		sourceCount += len(list.sourceOffsets) - 1
+		count += len(list.sourceOffsets) - 1
 	}
-	filter := make(repeatFilter, fingerprintCount/fingerprintsPerWord+1)
-	for _, list := range lists {
-		for _, fingerprint := range listFingerprints(list) {
-			index, mask := filter.locate(fingerprint)
-			if filter[index].seen&mask == mask {
-				filter[index].repeated |= mask
-			}
-			filter[index].seen |= mask
-		}
-		if err := checkpoint(); err != nil {
-			return nil, err
-		}
-	}
-	// lastSources holds the last source of each fingerprint, and whether shared has it there.
-	type occurrence struct {
-		source   int
-		isShared bool
-	}
-	lastSources := map[probe.Fingerprint]occurrence{}
-	shared := make([][]probe.Fingerprint, sourceCount)
-	for source, fingerprint := range listFingerprints(lists...) {
-		if index, mask := filter.locate(fingerprint); filter[index].repeated&mask != mask {
-			continue
-		}
-		switch last, isKnown := lastSources[fingerprint]; {
-		case !isKnown:
-			lastSources[fingerprint] = occurrence{source, false}
-		case last.source != source:
-			if !last.isShared {
-				shared[last.source] = append(shared[last.source], fingerprint)
-			}
-			shared[source] = append(shared[source], fingerprint)
-			lastSources[fingerprint] = occurrence{source, true}
-		}
-		if err := checkpoint(); err != nil {
-			return nil, err
-		}
-	}
-	return shared, nil
+	return count
 }

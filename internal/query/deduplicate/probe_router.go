@@ -1,4 +1,4 @@
-package metrics
+package deduplicate
 
 import (
 	"bytes"
@@ -12,9 +12,9 @@ import (
 	"ringlog/internal/storage/probe"
 )
 
-// probeRouter finds the fingerprints that lie within the bounds of an object. Its cost follows those in the object's time
+// ProbeRouter finds the fingerprints that lie within the bounds of an object. Its cost follows those in the object's time
 // range, so a few late entries among many objects are cheap.
-type probeRouter struct {
+type ProbeRouter struct {
 	// keys is sorted and distinct.
 	keys [][]byte
 	// entries is sorted by fingerprint.
@@ -28,8 +28,8 @@ type probedEntry struct {
 	stream uint32
 }
 
-// newProbeRouter returns the router of the fingerprints that have a key.
-func newProbeRouter(lists []*fingerprintList) *probeRouter {
+// NewProbeRouter returns the router of the fingerprints that have a key.
+func NewProbeRouter(lists []*FingerprintList) *ProbeRouter {
 	type listedKey struct {
 		key    []byte
 		stream *uint32
@@ -43,7 +43,7 @@ func newProbeRouter(lists []*fingerprintList) *probeRouter {
 		}
 	}
 	slices.SortFunc(listedKeys, func(a, b listedKey) int { return bytes.Compare(a.key, b.key) })
-	r := &probeRouter{}
+	r := &ProbeRouter{}
 	for index, listed := range listedKeys {
 		if index == 0 || !bytes.Equal(listed.key, listedKeys[index-1].key) {
 			r.keys = append(r.keys, listed.key)
@@ -70,7 +70,7 @@ func newProbeRouter(lists []*fingerprintList) *probeRouter {
 }
 
 // listEntries yields the indexes of the entries within the bounds of object.
-func (r *probeRouter) listEntries(object *catalog.Object) iter.Seq[int] {
+func (r *ProbeRouter) listEntries(object *catalog.Object) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		from, _ := slices.BinarySearchFunc(r.keys, object.MinKey, bytes.Compare)
 		// Empty keys are unknown bounds.
@@ -85,15 +85,16 @@ func (r *probeRouter) listEntries(object *catalog.Object) iter.Seq[int] {
 	}
 }
 
-func (r *probeRouter) overlapsObject(object *catalog.Object) bool {
+// OverlapsObject reports whether any fingerprint lies within the bounds of object.
+func (r *ProbeRouter) OverlapsObject(object *catalog.Object) bool {
 	for range r.listEntries(object) {
 		return true
 	}
 	return false
 }
 
-// selectEntries returns the fingerprints within the bounds of any of objects, as one source, in the order of a probe.Set.
-func (r *probeRouter) selectEntries(objects []plan.Source) *fingerprintList {
+// SelectEntries returns the fingerprints within the bounds of any of objects, as one source, in the order of a probe.Set.
+func (r *ProbeRouter) SelectEntries(objects []plan.Source) *FingerprintList {
 	isSelected := make([]bool, len(r.entries))
 	for _, source := range objects {
 		for index := range r.listEntries(source.Section.Object) {
@@ -106,7 +107,7 @@ func (r *probeRouter) selectEntries(objects []plan.Source) *fingerprintList {
 			byStream[entry.stream] = append(byStream[entry.stream], probe.Fingerprint{Timestamp: entry.timestamp, Hash: entry.hash})
 		}
 	}
-	list := newFingerprintList()
+	list := NewFingerprintList()
 	for stream, fingerprints := range byStream {
 		if len(fingerprints) > 0 {
 			list.keys.Append(r.keys[stream])
@@ -115,12 +116,12 @@ func (r *probeRouter) selectEntries(objects []plan.Source) *fingerprintList {
 			list.add(fingerprint, int64(list.keys.Len()))
 		}
 	}
-	list.endSource()
+	list.EndSource()
 	return list
 }
 
-// buildSet converts a result of selectEntries.
-func (l *fingerprintList) buildSet() probe.Set {
+// BuildSet converts a result of SelectEntries.
+func (l *FingerprintList) BuildSet() probe.Set {
 	set := make(probe.Set, l.keys.Len())
 	for run, number := range l.keyNumbers {
 		stream := &set[number-1]

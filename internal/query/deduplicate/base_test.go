@@ -1,4 +1,4 @@
-package metrics
+package deduplicate
 
 import (
 	"math/rand/v2"
@@ -26,7 +26,7 @@ func TestBaseObjectsShareNoEntry(t *testing.T) {
 				}})
 			}
 		}
-		base := selectBase(sources)
+		base := SelectBase(sources)
 		for index, source := range base {
 			first := source.Section.Object
 			if !first.IsChecked {
