@@ -3,12 +3,11 @@ package main
 import (
 	"errors"
 	"io"
-	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
@@ -18,20 +17,10 @@ import (
 // startTestBucket starts a bucket with endpointCount endpoints.
 func startTestBucket(t *testing.T, endpointCount int) (store *bucket.Client, endpoints []string, credentialsFile string) {
 	credentialsFile = filepath.Join(t.TempDir(), "credentials")
-	keyPair, err := objstore.LoadOrCreateKeyPair(credentialsFile)
-	if err != nil {
-		t.Fatal(err)
-	}
 	for range endpointCount {
-		handler, err := objstore.Open(objstore.Config{DataDirectory: t.TempDir(), BucketName: "logs", KeyPair: keyPair})
-		if err != nil {
-			t.Fatal(err)
-		}
-		server := httptest.NewServer(handler)
-		t.Cleanup(func() { server.Close(); handler.Close() })
-		endpoints = append(endpoints, server.URL)
+		endpoints = append(endpoints, objstoretest.StartServer(t, credentialsFile).URL)
 	}
-	store, err = bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", endpoints...), CredentialsFile: credentialsFile})
+	store, err := bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", endpoints...), CredentialsFile: credentialsFile})
 	if err == nil {
 		err = store.Verify(t.Context())
 	}

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/model"
 	pushdecoder "ringlog/internal/push"
+	"ringlog/internal/require"
 	"ringlog/internal/textsearch"
 )
 
@@ -38,9 +39,9 @@ var fixtures = map[string]*fixture{
 
 func (f *fixture) generate(b *testing.B) {
 	preset, err := workload.GetPreset(f.preset)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	load, err := workload.New(preset.Config)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for index := 0; len(f.pushes)*load.LinesPerPush < f.lineCount; index++ {
 		timestamp := 1_800_000_000e9 + int64(index)*10_000_000_123/int64(f.lineCount/load.LinesPerPush)
 		generated := workload.Push{Index: index, Tenant: f.tenant, Timestamp: timestamp, HotStreamCount: f.hotStreamCount}
@@ -65,7 +66,7 @@ func (f *fixture) addPush(b *testing.B, load *workload.Workload, generated workl
 	}
 	limits := pushdecoder.Limits{Retention: time.Hour, MaxLineBytes: 1 << 20, MaxMetadataBytes: 1 << 20, MaxMetadataPairs: 128}
 	batch, err := new(pushdecoder.Decoder).Decode(&request, limits, pushdecoder.MaxBodyBytes)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	requireEqual(b, "rejection", "", batch.Rejection.Message)
 	f.rawBytes += batch.RawBytes
 	f.pushes = append(f.pushes, batch.Runs)
@@ -99,7 +100,7 @@ func runFixtures(b *testing.B, run func(*testing.B, *fixture)) {
 func measureCPU(b *testing.B, iterate func() int) {
 	getCPUTime := func() int64 {
 		var usage syscall.Rusage
-		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return usage.Utime.Nano() + usage.Stime.Nano()
 	}
 	iterate()
@@ -128,9 +129,9 @@ func benchmarkWrite(b *testing.B, f *fixture, options WriterOptions, newSources 
 	measureCPU(b, func() int {
 		writer := writeMerged(b, data, newSources(), options)
 		_, err := writer.EndSection("tenant")
-		requireNoError(b, err)
+		require.NoError(b, err)
 		data, _, err = writer.Finish()
-		requireNoError(b, err)
+		require.NoError(b, err)
 		return f.lineCount
 	})
 	object := openTestObject(b, data)
@@ -193,7 +194,7 @@ func (f *fixture) scanForm(b *testing.B, object *testObject, options ScanOptions
 	visit := func(*Rows) error { return nil }
 	if object != nil {
 		stats, err := object.scanBlocks(object.index.SelectBlocks(options), options, visit)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		return stats
 	}
 	scanner := NewScanner(options)
@@ -211,7 +212,7 @@ func BenchmarkParseIndex(b *testing.B) {
 		data := f.final.getBytes(GetIndexExtent(f.final.section))
 		for b.Loop() {
 			_, err := ParseIndex(f.final.section, data, DefaultIndexBytes)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 		b.ReportMetric(float64(len(data)), "index-B")
 	})

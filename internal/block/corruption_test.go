@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -61,7 +62,7 @@ func TestEveryBitFlipAndTruncationIsAnError(t *testing.T) {
 		"object":          {writeTestObject(t, WriterOptions{BlockBytes: 400}, runs).data, readObject},
 	} {
 		entries, err := test.read(test.data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries of the intact "+name, flattenRuns(runs...), entries)
 		for bit := range 8 * len(test.data) {
 			test.data[bit/8] ^= 1 << (bit % 8)
@@ -101,7 +102,7 @@ func removeChecksum(data []byte) []byte { return data[:len(data)-crc32.Size] }
 // FuzzBlock replaces one frame of a valid block. No reader may panic or exhaust the memory.
 func FuzzBlock(f *testing.F) {
 	version1Object, err := os.ReadFile("testdata/v1-split.object")
-	requireNoError(f, err)
+	require.NoError(f, err)
 	objects := []*testObject{openTestObject(f, version1Object)}
 	for _, codec := range []Codec{CodecMinLZ, CodecShred} {
 		options := WriterOptions{Codec: codec}

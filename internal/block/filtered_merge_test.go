@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestFilteredMergeOfShreddedBlocksEqualsReference(t *testing.T) {
@@ -40,7 +41,7 @@ func TestFilteredMergeOfShreddedBlocksEqualsReference(t *testing.T) {
 				expected[i].Line = ""
 			}
 			actual, _, err := collectEntries(slices.Concat(newObjectSources(objects[0], options), newObjectSources(objects[1], options)), options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqualSlices(t, fmt.Sprintf("entries with %q in variant %d", text, variant), expected, actual)
 		}
 	}

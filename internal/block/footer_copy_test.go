@@ -8,17 +8,18 @@ import (
 
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func writeObjectWithFooterCopy(t *testing.T) ([]byte, []model.Section) {
 	writer := NewObjectWriter(nil, WriterOptions{HasFooterCopy: true})
 	for _, tenant := range []string{"a", "b", "c"} {
-		requireNoError(t, writer.WriteRun(newSequentialRun(newKey("app", tenant), 1000, 1, 3)))
+		require.NoError(t, writer.WriteRun(newSequentialRun(newKey("app", tenant), 1000, 1, 3)))
 		_, err := writer.EndSection(tenant)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	data, sections, err := writer.Finish()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data, sections
 }
 
@@ -27,10 +28,10 @@ func TestStoredObjectWithAFooterCopyStaysReadable(t *testing.T) {
 	data := goldentest.Read(t, "v2-footer.object", current)
 	size, read := int64(len(data)), NewBytesReader(data, 0)
 	sections, err := ReadSections(size, read)
-	requireNoError(t, errors.Join(err, VerifyHeader(size, read, sections)))
+	require.NoError(t, errors.Join(err, VerifyHeader(size, read, sections)))
 	requireEqual(t, "section count", 3, len(sections))
 	for _, section := range sections {
-		requireNoError(t, VerifySection(section, read))
+		require.NoError(t, VerifySection(section, read))
 	}
 }
 
@@ -41,7 +42,7 @@ func TestEachCorruptByteIsDetectedAndHidesNoSection(t *testing.T) {
 		data[offset] ^= 1 << (offset % 8)
 		size, read := int64(len(data)), NewBytesReader(data, 0)
 		actual, err := RecoverSections(size, read)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "sections", expected, actual)
 
 		_, err = ReadSections(size, read)

@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 // newGoldenRuns returns the content of the golden files, which uses every column and every kind of variable.
@@ -53,7 +54,7 @@ func TestStoredFilesStayReadable(t *testing.T) {
 				read = readRecord
 			}
 			actual, err := read(goldentest.Read(t, name, current))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqualSlices(t, "entries", flattenRuns(runs...), actual)
 		})
 	}
@@ -67,7 +68,7 @@ func TestCompactionRewritesVersion1(t *testing.T) {
 			requireEqual(t, "output has version 1", false, output.index.GetBlocks()[0].isVersion1())
 			sources := slices.Concat(newObjectSources(input, scanAll), newObjectSources(output, scanAll))
 			actual, stats, err := collectEntries(append(sources, NewRecordSource(goldentest.Read(t, "v1.record", nil))), scanAll)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqualSlices(t, "entries of both versions", flattenRuns(newGoldenRuns()...), actual)
 			requireEqual(t, "duplicate count", int64(2*len(actual)), stats.Duplicates)
 		}
@@ -89,7 +90,7 @@ func TestCompactionCopiesBlocksOfBothVersions(t *testing.T) {
 	}
 	requireEqualSlices(t, "versions of the lines", []byte{3, 2, 3}, slices.Compact(versions))
 	actual, err := readObject(output.data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "entries", flattenRuns(slices.Concat(newRuns[:1], newGoldenRuns(), newRuns[1:])...), actual)
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/textsearch"
 )
 
@@ -46,13 +47,6 @@ func collectEntries(sources []Source, options ScanOptions) ([]keyedEntry, Stats,
 	return entries, it.Stats(), it.Err()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
 func requireEqual[Value comparable](t testing.TB, name string, expected, actual Value) {
 	t.Helper()
 	if actual != expected {
@@ -83,7 +77,7 @@ func newKey(namesAndValues ...string) model.StreamKey {
 
 func newMatcher(t testing.TB, matchType model.MatchType, name, value string) model.Matcher {
 	matcher, err := model.NewMatcher(matchType, name, value)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return matcher
 }
 
@@ -203,20 +197,20 @@ type testObject struct {
 func writeTestObject(t testing.TB, options WriterOptions, runs []model.Run) *testObject {
 	writer := NewObjectWriter(nil, options)
 	for _, run := range runs {
-		requireNoError(t, writer.WriteRun(run))
+		require.NoError(t, writer.WriteRun(run))
 	}
 	return finishTestObject(t, writer)
 }
 
 func finishTestObject(t testing.TB, writer *ObjectWriter) *testObject {
 	info, err := writer.EndSection("tenant")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	object := &testObject{section: info.Section, index: new(Index)}
 	object.data, _, err = writer.Finish()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if info.Section.EntryCount > 0 {
 		object.index, err = ReadIndex(info.Section, NewBytesReader(object.data, 0))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return object
 }
@@ -260,9 +254,9 @@ func newTestRecord(runs []model.Run, blockBytes int) []byte {
 func openTestObject(t testing.TB, data []byte) *testObject {
 	read := NewBytesReader(data, 0)
 	sections, err := ReadSections(int64(len(data)), read)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	index, err := ReadIndex(sections[0], read)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &testObject{data: data, section: sections[0], index: index}
 }
 
@@ -305,6 +299,6 @@ func writeMerged(t testing.TB, buffer []byte, sources []Source, options WriterOp
 	writer, it := NewObjectWriter(buffer, options), Merge(sources, scanAll)
 	defer it.Close()
 	_, err := writer.WriteFrom(it, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return writer
 }

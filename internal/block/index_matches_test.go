@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"ringlog/internal/require"
 )
 
 func TestIndexKnowsWhereEveryStreamMatches(t *testing.T) {
@@ -22,7 +24,7 @@ func TestIndexKnowsWhereEveryStreamMatches(t *testing.T) {
 				return nil
 			}
 			_, err := object.scanBlocks(blocks[index:index+1], scanAll, func(rows *Rows) error { return rows.VisitStreams(Intervals{}, visit) })
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "hasOnlyMatches", !slices.Contains(matches, false), hasOnlyMatches[index])
 			requireEqual(t, "hasMatch", true, hasMatch[index] || !slices.Contains(matches, true))
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -24,7 +25,7 @@ func checkIndex(t *testing.T, random *rand.Rand, object *testObject) {
 			return nil
 		}
 		_, err := object.scanBlocks([]Info{info}, scanAll, func(rows *Rows) error { return rows.VisitStreams(Intervals{}, addStream) })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "first key", keys[0], info.FirstKey)
 		requireEqualSlices(t, "last key", keys[len(keys)-1], info.LastKey)
 		requireEqual(t, "time range", actual.TimeRange, info.TimeRange)

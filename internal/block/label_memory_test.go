@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/goldentest"
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 // newUniqueRuns returns count streams of one entry, each with a distinct and compressible label value of valueBytes.
@@ -31,7 +32,7 @@ func TestIndexWithoutTermsSelectsEveryMatchingEntry(t *testing.T) {
 		options := generateScanOptions(t, random)
 		expected, _ := mergeNaively(runs, options)
 		actual, _, err := collectEntries([]Source{object.newSource(object.index.SelectBlocks(options), 0)}, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
 
 		blockCount := len(object.index.GetBlocks())
@@ -44,7 +45,7 @@ func TestIndexWithoutTermsSelectsEveryMatchingEntry(t *testing.T) {
 func TestStoredIndexWithoutTermsStaysReadable(t *testing.T) {
 	current := writeTestObject(t, WriterOptions{BlockBytes: 32 << 10, IndexBytes: 1}, newGoldenRuns()).data
 	actual, err := readObject(goldentest.Read(t, "v3-index.object", current))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "entries", flattenRuns(newGoldenRuns()...), actual)
 }
 
@@ -53,14 +54,14 @@ func TestReaderOmitsTermsAboveItsLimit(t *testing.T) {
 	object := writeTestObject(t, WriterOptions{}, newUniqueRuns(1000, 1000))
 	data := object.getBytes(GetIndexExtent(object.section))
 	index, err := ParseIndex(object.section, data, maxTermBytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	index, err = index.WithPostings(object.getBytes(index.GetPostingsExtent()), maxTermBytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if size := index.GetMemoryBytes(); size > maxTermBytes || !index.HasLabelNames() || index.HasLabelValues("url") {
 		t.Errorf("the index has %d bytes, expected at most %d, with the label names and without the values", size, maxTermBytes)
 	}
 	index, err = ParseIndex(object.section, data, 10)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "HasLabelNames", false, index.HasLabelNames())
 	requireEqual(t, "block count", len(object.index.GetBlocks()), len(index.GetBlocks()))
 }
@@ -74,7 +75,7 @@ func TestWriterStopsWhenItsIndexIsFull(t *testing.T) {
 		writer := NewObjectWriter(nil, WriterOptions{IndexBytes: indexBytes})
 		var err error
 		hasMore, err = writer.WriteFrom(entries, 1<<30)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		object := finishTestObject(t, writer)
 		if size := object.index.GetMemoryBytes(); size > indexBytes || !object.index.HasLabelValues("url") {
 			t.Fatalf("an index has %d bytes, expected at most %d, with all values", size, indexBytes)
@@ -132,7 +133,7 @@ func TestKeysOfALargeBlockAreBuiltOnceAndNotPooled(t *testing.T) {
 		})
 		return nil
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual, limit := allocatedBytes, int64(2*streamCount*valueBytes); actual > limit {
 		t.Errorf("GetKey allocated %d bytes, expected at most %d", actual, limit)
 	}

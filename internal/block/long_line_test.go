@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestFinalEncodingCopiesAVeryLongLineFewTimes(t *testing.T) {
@@ -18,9 +19,9 @@ func TestFinalEncodingCopiesAVeryLongLineFewTimes(t *testing.T) {
 	run := model.Run{Key: newKey("app", "web"), Entries: []model.Entry{{Line: []byte("short")}, {Timestamp: 1, Line: line}}}
 	allocatedBytes := memorytest.MeasureAllocatedBytes(t, func() {
 		writer := NewObjectWriter(nil, FinalOptions)
-		requireNoError(t, writer.WriteRun(run))
+		require.NoError(t, writer.WriteRun(run))
 		_, err := writer.EndSection("acme")
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 	if actual := float64(allocatedBytes) / lineBytes; actual > maxCopyCount {
 		t.Errorf("the writer allocated %.1f times the size of the line, expected at most %d", actual, maxCopyCount)
@@ -28,6 +29,6 @@ func TestFinalEncodingCopiesAVeryLongLineFewTimes(t *testing.T) {
 
 	object := writeTestObject(t, FinalOptions, []model.Run{run})
 	actual, _, err := collectEntries([]Source{object.newSource(object.index.SelectBlocks(scanAll), 8<<10)}, scanAll)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "entries", flattenRuns(run), actual)
 }

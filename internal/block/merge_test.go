@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -32,7 +33,7 @@ func generateSources(t *testing.T, random *rand.Rand, options ScanOptions) (sour
 			source := object.newSource(blocks[:chainIndex], pick(random, 0, 200, 1<<20))
 			source.Next = func() (*SectionSource, error) { return object.newSource(blocks[chainIndex:], 0), nil }
 			if random.IntN(2) == 0 {
-				requireNoError(t, source.Prefetch(options.NeedsBodies()))
+				require.NoError(t, source.Prefetch(options.NeedsBodies()))
 			}
 			sources = append(sources, source)
 		}
@@ -49,7 +50,7 @@ func TestMergeEqualsNaiveMerge(t *testing.T) {
 		options.OnDuplicate = func(model.StreamKey, *model.Entry) { reportedCount++ }
 		actual, stats, err := collectEntries(sources, options)
 		requireEqual(t, "calls of OnDuplicate", duplicateCount, reportedCount)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
 		requireEqual(t, "duplicate count", duplicateCount, stats.Duplicates)
 	})
@@ -72,7 +73,7 @@ func TestMergeWithSkippedFieldsIsExact(t *testing.T) {
 			}
 		}
 		actual, _, err := collectEntries(sources, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		// Entries that only a skipped field would order may come in any order.
 		for _, entries := range [][]keyedEntry{expected, actual} {
 			requireEqual(t, "entries are sorted", true, slices.IsSortedFunc(entries, compareWithoutContent))
@@ -95,7 +96,7 @@ func TestSkipIdentityKeepsOrderAndDeduplication(t *testing.T) {
 			expected[i].Arrival, expected[i].Origin, expected[i].Position, expected[i].Occurrence = 0, 0, 0, 0
 		}
 		actual, _, err := collectEntries(sources, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries", expected, actual)
 	})
 }
@@ -116,7 +117,7 @@ func TestMergeDeduplicatesManyEntriesWithOneTimestamp(t *testing.T) {
 	actual, stats, err := collectEntries([]Source{
 		NewRecordSource(AppendRecord(nil, []model.Run{resend})), NewRecordSource(AppendRecord(nil, []model.Run{first})),
 	}, scanAll)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "entries", flattenRuns(first), actual)
 	requireEqual(t, "duplicate count", entryCount, stats.Duplicates)
 }
@@ -138,7 +139,7 @@ func TestCountReadsBodiesOnlyForPossibleDuplicates(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			entries, stats, err := collectEntries([]Source{NewRecordSource(newRecord(1, 0, "abc")), NewRecordSource(test.second)}, options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "entry count", test.expectedCount, len(entries))
 			requireEqual(t, "decoded bodies", test.expectedBodies, int(stats.BodiesDecoded))
 		})
@@ -153,7 +154,7 @@ func TestScanSkipsBodiesAndReportsWork(t *testing.T) {
 			Selector:  model.Selector{newMatcher(t, model.MatchEqual, "app", app)},
 			TimeRange: model.TimeRange{Min: 2, Max: 5}, LineFilter: substringFilter("absent"),
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return stats
 	}
 	requireEqual(t, "stats without a matching stream", Stats{HeadsDecoded: 1}, scan("c"))

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -24,10 +25,10 @@ func TestCompactionWithCopiesAndCutsEqualsNaiveMerge(t *testing.T) {
 			writer := NewObjectWriter(nil, WriterOptions{BlockBytes: pick(random, 100, 0), MinCopyBytes: pick[int64](random, 1, 20)})
 			var err error
 			hasMore, err = writer.WriteFrom(it, pick[int64](random, 0, 500))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			object := finishTestObject(t, writer)
 			entries, _, err := collectEntries([]Source{object.newSource(object.index.GetBlocks(), 0)}, scanAll)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "entry count of the section", int64(len(entries)), object.section.EntryCount)
 			checkIndex(t, random, object)
 			actual = append(actual, entries...)
@@ -49,7 +50,7 @@ func TestWriteFromCopiesOnlyBlocksWithoutOverlap(t *testing.T) {
 	it := Merge([]Source{large.newSource(large.index.GetBlocks(), 1<<20), NewRecordSource(late)}, scanAll)
 	defer it.Close()
 	_, err := NewObjectWriter(nil, options).WriteFrom(it, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "copied blocks", 9, it.Stats().BlocksCopied)
 	requireEqual(t, "decoded bodies", 2, it.Stats().BodiesDecoded)
 }
@@ -71,9 +72,9 @@ func TestWriteFromCutsInsideOnlyHugeStreams(t *testing.T) {
 			writer := NewObjectWriter(nil, WriterOptions{BlockBytes: test.blockBytes})
 			var err error
 			hasMore, err = writer.WriteFrom(it, targetBytes)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			info, err := writer.EndSection("tenant")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "section is below 2.5 times the target plus a block", true, info.Section.Length < int64(2.5*targetBytes+test.blockBytes))
 			hasSplitStream, lastKey = hasSplitStream || bytes.Equal(info.FirstKey, lastKey), info.LastKey
 		}
@@ -89,25 +90,25 @@ func TestFooterRecoversSectionsOfManyTenants(t *testing.T) {
 	for i := range 3000 {
 		tenant := fmt.Sprintf("tenant-%04d", i)
 		runs[tenant] = newSequentialRun(newKey("app", fmt.Sprint(i%7)), int64(i), 10, i%4)
-		requireNoError(t, writer.WriteRun(runs[tenant]))
+		require.NoError(t, writer.WriteRun(runs[tenant]))
 		_, err := writer.EndSection(tenant)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	data, expected, err := writer.Finish()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "count of non-empty sections", 2250, len(expected))
 	read := NewBytesReader(data, 0)
 	actual, err := ReadSections(int64(len(data)), read)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "sections", expected, actual)
 	for _, section := range actual {
 		index, err := ReadIndex(section, read)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		blocks, err := ReadBlockList(section, read)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "block list", fmt.Sprint(index.GetBlocks()), fmt.Sprint(blocks))
 		entries, _, err := collectEntries([]Source{NewSectionSource(index.GetBlocks(), read, 0)}, scanAll)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries", flattenRuns(runs[section.Tenant]), entries)
 		requireEqual(t, "time range", model.TimeRange{Min: entries[0].Timestamp, Max: entries[len(entries)-1].Timestamp}, section.TimeRange)
 		requireEqual(t, "raw bytes", int64(64*len(entries)), section.RawBytes)
@@ -154,9 +155,9 @@ func TestSectionSourceCoalescesReads(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			object.reads = nil
 			source := object.newSource(test.blocks, test.readAheadBytes)
-			requireNoError(t, source.Prefetch(test.options.NeedsBodies()))
+			require.NoError(t, source.Prefetch(test.options.NeedsBodies()))
 			entries, _, err := collectEntries([]Source{source}, test.options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "entry count", 100*len(test.blocks), len(entries))
 			requireEqual(t, "read count", test.expectedReads, len(object.reads))
 			for _, read := range object.reads {

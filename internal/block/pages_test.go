@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func findAllLocal(string, []Extent) uint32 { return math.MaxUint32 }
@@ -40,7 +41,7 @@ func TestLocalFieldIsReadAndVerifiedByPage(t *testing.T) {
 		return numbers, err
 	}
 	actual, err := readField()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "numbers", expected, actual)
 	var readBytes int64
 	for _, read := range append([]Extent(nil), object.reads...) {
@@ -64,11 +65,11 @@ func TestLocalScanOfOlderVersionsWithoutTimestamps(t *testing.T) {
 		options := ScanOptions{TimeRange: model.AllTime, FindLocal: findAllLocal, SkipTimes: true, SkipIdentity: true}
 		var actual []keyedEntry
 		_, err := object.scanBlocks(object.index.GetBlocks(), options, func(rows *Rows) error {
-			requireNoError(t, rows.Load(bodyParts))
+			require.NoError(t, rows.Load(bodyParts))
 			actual = append(actual, checkColumns(t, rows, "attempt")...)
 			return nil
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries of "+name, flattenRuns(newGoldenRuns()...), actual)
 	}
 }

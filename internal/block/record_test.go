@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestRecordKeepsExtremeEntries(t *testing.T) {
@@ -24,7 +25,7 @@ func TestRecordKeepsExtremeEntries(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			record := AppendRecord([]byte("prefix"), runs)
 			actual, _, err := collectEntries([]Source{NewRecordSource(record[len("prefix"):])}, scanAll)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqualSlices(t, "entries", flattenRuns(runs...), actual)
 		})
 	}
@@ -45,7 +46,7 @@ func TestMatchRecordEqualsNaiveSelection(t *testing.T) {
 		options.LineFilter = nil
 		selected, _ := mergeNaively(runs, options)
 		isMatch, err := matchRecord(newTestRecord(runs, 100), options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "result of matchRecord", len(selected) > 0, isMatch)
 	})
 }
@@ -67,12 +68,12 @@ func TestReduceRecordRemovesUnselectedBlocks(t *testing.T) {
 	record := newTestRecord([]model.Run{first, second}, 640)
 	options := ScanOptions{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(t, model.MatchEqual, "app", "b")}}
 	reduced, err := ReduceRecord(nil, record, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "reduced record", AppendRecord(nil, []model.Run{second}), reduced)
 
 	options.TimeRange.Min = 10
 	unchanged, err := ReduceRecord([]byte("prefix"), record, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "result without a selected block", "prefix", string(unchanged))
 }
 
@@ -80,9 +81,9 @@ func TestReducedRecordOmitsAnUnselectedLongLine(t *testing.T) {
 	run := newSequentialRun(newKey("app", "a"), 0, 1, 3)
 	run.Entries[2].Line = []byte(strings.Repeat("x", 1<<20))
 	reduced, err := ReduceRecord(nil, AppendRecord(nil, []model.Run{run}), ScanOptions{TimeRange: model.TimeRange{Min: 0, Max: 1}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, _, err := collectEntries([]Source{NewRecordSource(reduced)}, scanAll)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "entry count", 2, len(actual))
 }
 
@@ -92,13 +93,13 @@ func TestReducedRecordHasExactlyTheSelectedEntries(t *testing.T) {
 		options := ScanOptions{Selector: generated.Selector, KeyRange: generated.KeyRange, TimeRange: generated.TimeRange}
 		record := newTestRecord(runs, 100<<random.IntN(10))
 		expected, _, err := collectEntries([]Source{NewRecordSource(record)}, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		reduced, err := ReduceRecord(nil, record, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "whether the reduced record is empty", len(expected) == 0, len(reduced) == 0)
 		if len(reduced) > 0 {
 			actual, _, err := collectEntries([]Source{NewRecordSource(reduced)}, scanAll)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqualSlices(t, "entries", expected, actual)
 		}
 	})

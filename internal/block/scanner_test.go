@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -49,13 +50,13 @@ func getMetadataValue(metadata, name string) string {
 func checkColumns(t *testing.T, rows *Rows, name string) []keyedEntry {
 	if rows.Block%2 == 0 {
 		// The bodies must not depend on whether the timestamps are loaded.
-		requireNoError(t, rows.Load(bodyParts))
+		require.NoError(t, rows.Load(bodyParts))
 	}
 	labels := rows.GetLabelColumn(name)
 	metadata, err := rows.ReadMetadataColumn(name)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	entries, err := appendRowEntries(nil, rows)
-	requireNoError(t, errors.Join(err, rows.Load(PartSizes)))
+	require.NoError(t, errors.Join(err, rows.Load(PartSizes)))
 	for _, span := range rows.Spans {
 		requireEqual(t, "label "+name, string(rows.GetKey(span.Stream).Get(name)), string(labels.Get(span.Stream)))
 	}
@@ -106,13 +107,13 @@ func TestScannerEqualsNaiveSelection(t *testing.T) {
 		}
 		object := writeTestObject(t, writerOptions, runs)
 		_, err := object.scanBlocks(object.index.SelectBlocks(options), options, visit)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries of the object", expected, slices.DeleteFunc(actual, lacksLabel))
 
 		actual = nil
 		scanner := NewScanner(options)
 		defer scanner.Close()
-		requireNoError(t, scanner.ScanRecord(newTestRecord(runs, 4<<10), visit))
+		require.NoError(t, scanner.ScanRecord(newTestRecord(runs, 4<<10), visit))
 		requireEqualSlices(t, "entries of the record", expected, slices.DeleteFunc(actual, lacksLabel))
 	})
 }
@@ -144,7 +145,7 @@ func TestScanReadsLittleInFewRoundTrips(t *testing.T) {
 			options.MetadataEquals = []model.Label{{Name: "trace_id", Value: test.traceID}}
 		}
 		stats, err := object.scanBlocks(blocks, options, func(*Rows) error { return nil })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var readBytes int64
 		for _, read := range object.reads {
 			readBytes += read.Length
@@ -172,7 +173,7 @@ func TestFrameBufferStaysWithinItsCapacity(t *testing.T) {
 		peakBytes = max(peakBytes, rows.source.(*batchSource).usedBytes)
 		return rows.Load(PartIdentity)
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "visited blocks", int64(len(blocks)), stats.HeadsDecoded)
 	if peakBytes > batchBytes || object.roundTripCount > 4 {
 		t.Errorf("the scan held %d bytes and made %d round trips, expected at most %d and 4", peakBytes, object.roundTripCount, batchBytes)

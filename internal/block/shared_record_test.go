@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/textsearch"
 )
 
@@ -58,8 +59,8 @@ func newServiceRecord(random *rand.Rand, services []string) []byte {
 func listLines(t *testing.T, options ScanOptions, isListed func(timestamp int64) bool, scan func(*Scanner, func(*Rows) error) error) (lines []string, _ Stats) {
 	scanner := NewScanner(options)
 	defer scanner.Close()
-	requireNoError(t, scan(scanner, func(rows *Rows) error {
-		requireNoError(t, rows.Load(PartLines))
+	require.NoError(t, scan(scanner, func(rows *Rows) error {
+		require.NoError(t, rows.Load(PartLines))
 		for _, row := range rows.ListRows(nil) {
 			if isListed(rows.Timestamps[row]) {
 				lines = append(lines, fmt.Sprintf("%q %d %s", rows.GetKey(rows.FindStream(row)), rows.Timestamps[row], rows.GetLine(row)))
@@ -74,7 +75,7 @@ func TestSharedRecordOpensOnlyBlocksWithTheServiceAndTheText(t *testing.T) {
 	random, services := rand.New(rand.NewPCG(1, 2)), []string{"", "api", "api2", "cart", "web"}
 	record := newServiceRecord(random, services)
 	shared, err := NewSharedRecord(record, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, service := range append(services, "absent") {
 		for _, matchType := range []model.MatchType{model.MatchEqual, model.MatchNotEqual} {
 			for _, text := range []string{"", "<7>", "<1", "><", "absent"} {

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/textsearch"
 )
 
@@ -40,7 +41,7 @@ func TestSearchWithSketchesReadsFewBlocksAndFindsEveryID(t *testing.T) {
 			}
 			return nil
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "timestamps of the matches", fmt.Sprint([]int{index}), fmt.Sprint(timestamps))
 		if readCount += object.roundTripCount; index == 0 {
 			firstReadCount = readCount

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -25,7 +26,7 @@ func TestMergeBoundsABatchOfOnePushOnOneTimestamp(t *testing.T) {
 	for iterator.Next() {
 		actual = max(actual, len(iterator.Run().Entries))
 	}
-	requireNoError(t, iterator.Err())
+	require.NoError(t, iterator.Err())
 	if actual > maxBatchEntries {
 		t.Errorf("expected batches of at most %d entries, actual %d", maxBatchEntries, actual)
 	}
@@ -52,7 +53,7 @@ func TestMergeRemovesTheResendOfAPushThatSpansBatches(t *testing.T) {
 			actualCount++
 		}
 	}
-	requireNoError(t, iterator.Err())
+	require.NoError(t, iterator.Err())
 	requireEqual(t, "entries", entryCount, actualCount)
 	requireEqual(t, "processed lines", 3*entryCount, iterator.Stats().LinesProcessed)
 	// The cursors, the history and the comparison of the attempts each read all blocks.
@@ -90,7 +91,7 @@ func TestMergeOfManyTiesKeepsTheLastArrival(t *testing.T) {
 	for merged.Next() {
 		entryCount += len(merged.Run().Entries)
 	}
-	requireNoError(t, merged.Err())
+	require.NoError(t, merged.Err())
 	requireEqual(t, "entries", (pushCount+2)*len(pushes[0].Entries), entryCount)
 }
 
@@ -136,7 +137,7 @@ func TestMergeOfManyCopiesOnOneTimestampOpensEachBlockABoundedNumberOfTimes(t *t
 					delete(expected, id)
 				}
 			}
-			requireNoError(t, iterator.Err())
+			require.NoError(t, iterator.Err())
 			requireEqual(t, "missing entries", 0, len(expected))
 			blockCount := 0
 			for _, source := range sources {
@@ -170,6 +171,6 @@ func TestMergeRemovesACopyWithTheSameArrivalAndAnotherPosition(t *testing.T) {
 			actualCount++
 		}
 	}
-	requireNoError(t, iterator.Err())
+	require.NoError(t, iterator.Err())
 	requireEqual(t, "entries", entryCount, actualCount)
 }

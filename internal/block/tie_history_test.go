@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -62,7 +63,7 @@ func TestTiesAreMergedInBoundedBatches(t *testing.T) {
 			}
 			actual = append(actual, flattenRuns(merged.Run())...)
 		}
-		requireNoError(t, merged.Err())
+		require.NoError(t, merged.Err())
 		expected, duplicateCount := mergeNaively(allRuns, ScanOptions{TimeRange: model.AllTime})
 		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
 		requireEqual(t, "duplicates", duplicateCount, merged.Stats().Duplicates)
@@ -90,7 +91,7 @@ func TestFilteredMergeOfManyTiesEqualsReference(t *testing.T) {
 		}
 		expected, _ := mergeNaively(allRuns, options)
 		actual, _, err := collectEntries(sources, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
 	})
 }

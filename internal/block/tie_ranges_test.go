@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -31,7 +32,7 @@ func measureTieTables(t *testing.T, entryCount, recordCount int) (peakCount int)
 			peakCount = max(peakCount, len(origin.entries))
 		}
 	}
-	requireNoError(t, iterator.Err())
+	require.NoError(t, iterator.Err())
 	requireEqual(t, "entries", entryCount, actualCount)
 	return peakCount
 }
@@ -91,7 +92,7 @@ func requireExactMerge(t *testing.T, sections [][]model.Run, options ScanOptions
 			hasTable = hasTable || origin.entries != nil
 		}
 	}
-	requireNoError(t, merged.Err())
+	require.NoError(t, merged.Err())
 	expected, duplicateCount := mergeNaively(allRuns, options)
 	requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
 	requireEqual(t, "duplicates", duplicateCount, merged.Stats().Duplicates)

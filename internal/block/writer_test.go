@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestLargeServiceSharesNoBlock(t *testing.T) {
@@ -34,7 +35,7 @@ func TestLargeServiceSharesNoBlock(t *testing.T) {
 			entries, err = appendRowEntries(entries, rows)
 			return err
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "entries", flattenRuns(runs...), entries)
 	})
 }
@@ -66,13 +67,13 @@ func TestVerificationFindsEveryAlteredColumn(t *testing.T) {
 	} {
 		b := newBuilder(FinalOptions, func(content *blockContent) error {
 			var encoder blockEncoder
-			requireNoError(t, encoder.encodeFinal(content, 0, nil))
+			require.NoError(t, encoder.encodeFinal(content, 0, nil))
 			requireEqual(t, "block has byte-compressed lines", false, encoder.extents[frameLines].Length > 0)
 			alter(content)
 			return encoder.verifyBlock(content, nil)
 		})
 		for _, run := range newGoldenRuns() {
-			requireNoError(t, b.addRun(run))
+			require.NoError(t, b.addRun(run))
 		}
 		if err := b.flush(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("verification returned %v, expected an error about the %s", err, expected)
@@ -107,7 +108,7 @@ func TestUnusualMetadataAndKeysAreKept(t *testing.T) {
 				actual = append(actual, checkColumns(t, rows, "name1")...)
 				return nil
 			})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqualSlices(t, "entries", flattenRuns(runs...), actual)
 		})
 	}
@@ -125,7 +126,7 @@ func TestIndexIsSmallWithoutPostings(t *testing.T) {
 	object := writeTestObject(t, WriterOptions{MinServiceBytes: 1}, runs)
 	requireEqual(t, "index has less than 1 KiB", true, object.section.IndexLength < 1<<10)
 	index, err := ParseIndex(object.section, object.getBytes(GetIndexExtent(object.section)), DefaultIndexBytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "label names", []string{"pod", model.ServiceNameLabel}, index.GetLabelNames(index.GetBlocks()))
 	requireEqual(t, "index has the pods", false, index.HasLabelValues("pod"))
 	requireEqualSlices(t, "pods", slices.Sorted(slices.Values(pods)), object.index.GetLabelValues("pod", index.GetBlocks()))
@@ -154,7 +155,7 @@ func TestCheckpointErrorEndsWritesAndScans(t *testing.T) {
 		"write": func(checkpoint func() error) error {
 			writer := NewObjectWriter(nil, WriterOptions{Codec: CodecShred})
 			writer.Checkpoints = newCounter(checkpoint)
-			requireNoError(t, writer.WriteRun(runs[0]))
+			require.NoError(t, writer.WriteRun(runs[0]))
 			_, err := writer.EndSection("tenant")
 			return err
 		},

@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/require"
 )
 
 func getCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage), nil)
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -23,7 +24,7 @@ func runCPUBenchmark(b *testing.B, name string, size int, operation func() error
 		b.SetBytes(int64(size))
 		start := getCPUTime(b)
 		for b.Loop() {
-			requireError(b, operation(), nil)
+			require.NoError(b, operation())
 		}
 		b.ReportMetric(float64((getCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
 	})
@@ -33,7 +34,7 @@ func BenchmarkTransfer(b *testing.B) {
 	client := startStores(b, 1).openBucket(b)
 	for _, size := range []int{1 << 10, 16 << 20} {
 		data := make([]byte, size)
-		requireError(b, client.Put(b.Context(), "a", data), nil)
+		require.NoError(b, client.Put(b.Context(), "a", data))
 		runCPUBenchmark(b, fmt.Sprint("put/", size), size, func() error { return client.Put(b.Context(), "a", data) })
 		runCPUBenchmark(b, fmt.Sprint("read_range/", size), size, func() error { return client.ReadRange(b.Context(), "a", 0, data) })
 	}

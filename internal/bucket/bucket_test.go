@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,8 +18,10 @@ import (
 	"time"
 
 	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
@@ -37,13 +38,9 @@ func startStores(t testing.TB, count int) testStores {
 	stores := testStores{credentialsFile: filepath.Join(t.TempDir(), "credentials")}
 	var err error
 	stores.keyPair, err = objstore.LoadOrCreateKeyPair(stores.credentialsFile)
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	for range count {
-		handler, err := objstore.Open(objstore.Config{DataDirectory: t.TempDir(), BucketName: "logs", KeyPair: stores.keyPair})
-		requireError(t, err, nil)
-		server := httptest.NewServer(handler)
-		t.Cleanup(func() { server.Close(); handler.Close() })
-		stores.endpoints = append(stores.endpoints, server.URL)
+		stores.endpoints = append(stores.endpoints, objstoretest.StartServer(t, stores.credentialsFile).URL)
 	}
 	return stores
 }
@@ -51,20 +48,13 @@ func startStores(t testing.TB, count int) testStores {
 func (s testStores) openBucket(t testing.TB) *bucket.Client {
 	t.Helper()
 	client, err := bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", s.endpoints...), CredentialsFile: s.credentialsFile})
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	return client
 }
 
 func (s testStores) setFaults(t *testing.T, faults objstore.Faults) {
 	t.Helper()
-	requireError(t, objstore.SetFaults(t.Context(), s.endpoints[0], s.keyPair, faults), nil)
-}
-
-func requireError(t testing.TB, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("expected error %v, actual %v", expected, actual)
-	}
+	require.NoError(t, objstore.SetFaults(t.Context(), s.endpoints[0], s.keyPair, faults))
 }
 
 func requireContent(t *testing.T, client bucket.Bucket, key, expected string) bucket.ETag {
@@ -79,7 +69,7 @@ func requireContent(t *testing.T, client bucket.Bucket, key, expected string) bu
 func requireListing(t *testing.T, client bucket.Bucket, prefix string, expected []string) {
 	t.Helper()
 	var actual []string
-	requireError(t, client.List(t.Context(), prefix, func(info bucket.ObjectInfo) error {
+	require.ErrorIs(t, client.List(t.Context(), prefix, func(info bucket.ObjectInfo) error {
 		actual = append(actual, info.Key)
 		return nil
 	}), nil)
@@ -98,22 +88,22 @@ func TestReadsReturnWrittenBytes(t *testing.T) {
 	runOnEachImplementation(t, func(t *testing.T, client bucket.Bucket) {
 		ctx := t.Context()
 		_, _, err := client.Get(ctx, "a", "")
-		requireError(t, err, bucket.ErrNotFound)
-		requireError(t, client.ReadRange(ctx, "a", 0, make([]byte, 1)), bucket.ErrNotFound)
-		requireError(t, client.Put(ctx, "a", nil), nil)
+		require.ErrorIs(t, err, bucket.ErrNotFound)
+		require.ErrorIs(t, client.ReadRange(ctx, "a", 0, make([]byte, 1)), bucket.ErrNotFound)
+		require.NoError(t, client.Put(ctx, "a", nil))
 		emptyETag := requireContent(t, client, "a", "")
 
 		content := []byte(strings.Repeat("0123456789", 100_000))
-		requireError(t, client.Put(ctx, "a", content), nil)
+		require.NoError(t, client.Put(ctx, "a", content))
 		actual, etag, err := client.Get(ctx, "a", emptyETag)
 		if err != nil || !bytes.Equal(actual, content) {
 			t.Fatalf("Get with a stale ETag returned %d bytes and error %v", len(actual), err)
 		}
 		_, _, err = client.Get(ctx, "a", etag)
-		requireError(t, err, bucket.ErrNotModified)
+		require.ErrorIs(t, err, bucket.ErrNotModified)
 		for _, span := range [][2]int{{0, 1}, {3, 70_000}, {len(content) - 5, len(content)}} {
 			actual := make([]byte, span[1]-span[0])
-			requireError(t, client.ReadRange(ctx, "a", int64(span[0]), actual), nil)
+			require.NoError(t, client.ReadRange(ctx, "a", int64(span[0]), actual))
 			if !bytes.Equal(actual, content[span[0]:span[1]]) {
 				t.Errorf("range %v has wrong bytes", span)
 			}
@@ -123,8 +113,8 @@ func TestReadsReturnWrittenBytes(t *testing.T) {
 				t.Errorf("reading past the end at offset %d succeeded", offset)
 			}
 		}
-		requireError(t, client.Delete(ctx, "a"), nil)
-		requireError(t, client.Delete(ctx, "a"), nil)
+		require.NoError(t, client.Delete(ctx, "a"))
+		require.NoError(t, client.Delete(ctx, "a"))
 		requireListing(t, client, "", nil)
 	})
 }
@@ -133,7 +123,7 @@ func TestConditionalPutLosesNoUpdate(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	runOnEachImplementation(t, func(t *testing.T, client bucket.Bucket) {
 		_, err := client.PutIf(t.Context(), "counter", nil, "0123")
-		requireError(t, err, bucket.ErrConditionFailed)
+		require.ErrorIs(t, err, bucket.ErrConditionFailed)
 		var successCount atomic.Int64
 		var group sync.WaitGroup
 		for range 8 {
@@ -157,7 +147,7 @@ func TestKeysAreOpaque(t *testing.T) {
 	keys := []string{"t/../../x", "t/a", "t/a b+c%20?d#e&f=<g>", "t/a/", "t/a//b", "t/it's(*)!", "t/" + strings.Repeat("é", 500)}
 	runOnEachImplementation(t, func(t *testing.T, client bucket.Bucket) {
 		for _, key := range append([]string{"s", "u"}, keys...) {
-			requireError(t, client.Put(t.Context(), key, []byte(key)), nil)
+			require.NoError(t, client.Put(t.Context(), key, []byte(key)))
 		}
 		for _, key := range keys {
 			requireContent(t, client, key, key)
@@ -170,7 +160,7 @@ func TestKeysAreOpaque(t *testing.T) {
 func TestListOmitsDirectoryMarkers(t *testing.T) {
 	client := startStores(t, 1).openBucket(t)
 	for _, key := range []string{"ring/", "ring/nodes/", "ring/nodes/a", "ring/nodes_$folder$"} {
-		requireError(t, client.Put(t.Context(), key, nil), nil)
+		require.NoError(t, client.Put(t.Context(), key, nil))
 	}
 	requireListing(t, client, "ring/", []string{"ring/nodes/a"})
 	requireListing(t, client, "ring/nodes/", []string{"ring/nodes/a"})
@@ -197,13 +187,13 @@ func TestListSpansPages(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	requireError(t, client.List(ctx, "k/", func(bucket.ObjectInfo) error { cancel(); return nil }), context.Canceled)
+	require.ErrorIs(t, client.List(ctx, "k/", func(bucket.ObjectInfo) error { cancel(); return nil }), context.Canceled)
 }
 
 func TestConditionalPutWithLostReplyIsNotReportedAsFailed(t *testing.T) {
 	stores := startStores(t, 1)
 	client := stores.openBucket(t)
-	requireError(t, client.Put(t.Context(), "opens-a-connection", nil), nil)
+	require.NoError(t, client.Put(t.Context(), "opens-a-connection", nil))
 	stores.setFaults(t, objstore.Faults{LostReplyRate: 1})
 	_, err := client.PutIf(t.Context(), "a", []byte("applied"), "")
 	if err == nil || errors.Is(err, bucket.ErrConditionFailed) || status.GetCode(err) != status.Unavailable {
@@ -230,21 +220,21 @@ func TestRetriesAreBounded(t *testing.T) {
 func TestWrongSecretIsRejected(t *testing.T) {
 	stores := startStores(t, 1)
 	content := "[default]\naws_access_key_id = " + stores.keyPair.AccessKeyID + "\naws_secret_access_key = wrong\n"
-	requireError(t, os.WriteFile(stores.credentialsFile, []byte(content), 0o600), nil)
-	requireError(t, stores.openBucket(t).Verify(t.Context()), bucket.ErrRejected)
+	require.NoError(t, os.WriteFile(stores.credentialsFile, []byte(content), 0o600))
+	require.ErrorIs(t, stores.openBucket(t).Verify(t.Context()), bucket.ErrRejected)
 }
 
 func TestVerifyDetectsChangedShards(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	stores := startStores(t, 2)
 	for range 2 {
-		requireError(t, stores.openBucket(t).Verify(t.Context()), nil)
+		require.NoError(t, stores.openBucket(t).Verify(t.Context()))
 	}
 	requireListing(t, stores.openBucket(t), "", nil)
 	slices.Reverse(stores.endpoints)
-	requireError(t, stores.openBucket(t).Verify(t.Context()), bucket.ErrUnsafe)
+	require.ErrorIs(t, stores.openBucket(t).Verify(t.Context()), bucket.ErrUnsafe)
 	stores.endpoints = stores.endpoints[1:]
-	requireError(t, stores.openBucket(t).Verify(t.Context()), bucket.ErrUnsafe)
+	require.ErrorIs(t, stores.openBucket(t).Verify(t.Context()), bucket.ErrUnsafe)
 }
 
 // unconditionalBucket ignores the condition of PutIf, as some S3-compatible stores do.
@@ -256,7 +246,7 @@ func (b unconditionalBucket) PutIf(ctx context.Context, key string, data []byte,
 
 func TestVerifyDetectsIgnoredConditions(t *testing.T) {
 	client := bucket.NewSharded(buckettest.NewMemory(), unconditionalBucket{buckettest.NewMemory()})
-	requireError(t, client.Verify(t.Context()), bucket.ErrUnsafe)
+	require.ErrorIs(t, client.Verify(t.Context()), bucket.ErrUnsafe)
 }
 
 // nonAtomicBucket checks the condition of PutIf by a read, and writes later.
@@ -276,7 +266,7 @@ func (b nonAtomicBucket) PutIf(ctx context.Context, key string, data []byte, exp
 
 func TestVerifyDetectsConditionsThatAreNotAtomic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		requireError(t, bucket.NewSharded(nonAtomicBucket{buckettest.NewMemory()}).Verify(t.Context()), bucket.ErrUnsafe)
+		require.ErrorIs(t, bucket.NewSharded(nonAtomicBucket{buckettest.NewMemory()}).Verify(t.Context()), bucket.ErrUnsafe)
 	})
 }
 
@@ -295,7 +285,7 @@ func (b *jitteredBucket) PutIf(ctx context.Context, key string, data []byte, exp
 func TestVerifyAcceptsAStoreWhoseRaceNoProbeOverlaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &jitteredBucket{Bucket: nonAtomicBucket{buckettest.NewMemory()}}
-		requireError(t, bucket.NewSharded(store).Verify(t.Context()), nil)
+		require.NoError(t, bucket.NewSharded(store).Verify(t.Context()))
 	})
 }
 
@@ -324,9 +314,9 @@ func TestOpenNamesTheCauseOfBadConfiguration(t *testing.T) {
 func fetchMetrics(t *testing.T, endpoint string) string {
 	t.Helper()
 	response, err := http.Get(endpoint + "/metrics")
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	return string(body)
 }

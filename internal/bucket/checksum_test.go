@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+
+	"ringlog/internal/require"
 )
 
 func TestUploadHasTheFastestChecksumThatTheStoreVerifies(t *testing.T) {
@@ -28,9 +30,9 @@ func TestUploadHasTheFastestChecksumThatTheStoreVerifies(t *testing.T) {
 			}
 			store.ServeHTTP(writer, request)
 		}).openBucket(t)
-		requireError(t, client.Verify(t.Context()), nil)
+		require.NoError(t, client.Verify(t.Context()))
 		isDamaging.Store(true)
-		requireError(t, client.Put(t.Context(), "a", []byte("content")), nil)
+		require.NoError(t, client.Put(t.Context(), "a", []byte("content")))
 		requireContent(t, client, "a", "content")
 		if expected := handleCRC != nil; hasMD5.Load() != expected {
 			t.Errorf("CRC-32C is %s: the presence of Content-MD5 is %t, expected %t", name, hasMD5.Load(), expected)
@@ -52,14 +54,14 @@ func TestUploadIsVerifiedAfterTheStoreBeginsToIgnoreCRC(t *testing.T) {
 		}
 		store.ServeHTTP(writer, request)
 	}).openBucket(t)
-	requireError(t, client.Verify(t.Context()), nil)
+	require.NoError(t, client.Verify(t.Context()))
 	ignoresCRC.Store(true)
 
 	_, err := client.PutIf(t.Context(), "conditional", []byte("content"), "")
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	requireContent(t, client, "conditional", "content")
 
 	isDamaging.Store(true)
-	requireError(t, client.Put(t.Context(), "a", []byte("content")), nil)
+	require.NoError(t, client.Put(t.Context(), "a", []byte("content")))
 	requireContent(t, client, "a", "content")
 }

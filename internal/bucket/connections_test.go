@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/require"
 )
 
 func TestStuckRangeReadsAreBoundedAndDelayNoWrite(t *testing.T) {
@@ -26,7 +27,7 @@ func TestStuckRangeReadsAreBoundedAndDelayNoWrite(t *testing.T) {
 	}))
 	defer server.Close()
 	client, err := bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", server.URL), CredentialsFile: startStores(t, 0).credentialsFile})
-	requireError(t, err, nil)
+	require.NoError(t, err)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
@@ -36,7 +37,7 @@ func TestStuckRangeReadsAreBoundedAndDelayNoWrite(t *testing.T) {
 		group.Go(func() { _ = client.ReadRange(ctx, "a", 0, make([]byte, 1)) })
 	}
 	<-poolFull
-	requireError(t, client.Put(t.Context(), "b", nil), nil)
+	require.NoError(t, client.Put(t.Context(), "b", nil))
 	if actual := rangeCount.Load(); actual != expectedCount {
 		t.Errorf("expected %d range reads at the server, actual %d", expectedCount, actual)
 	}

@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
@@ -33,7 +34,7 @@ func startProxy(t *testing.T, intercept func(writer http.ResponseWriter, request
 	t.Helper()
 	stores := startStores(t, 1)
 	target, err := url.Parse(stores.endpoints[0])
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	store := httputil.NewSingleHostReverseProxy(target)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { intercept(writer, request, store) }))
 	t.Cleanup(proxy.Close)
@@ -93,9 +94,9 @@ func TestUploadDamagedInTransitIsSentAgain(t *testing.T) {
 		}
 		store.ServeHTTP(writer, request)
 	}).openBucket(t)
-	requireError(t, client.Put(t.Context(), "a", []byte("first")), nil)
+	require.NoError(t, client.Put(t.Context(), "a", []byte("first")))
 	_, err := client.PutIf(t.Context(), "a", []byte("second"), requireContent(t, client, "a", "first"))
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	requireContent(t, client, "a", "second")
 }
 
@@ -109,10 +110,10 @@ func TestExpiredTokenIsRenewed(t *testing.T) {
 		}
 	})
 	keys, err := os.ReadFile(stores.credentialsFile)
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	stores.credentialsFile = filepath.Join(t.TempDir(), "credentials")
 	writeToken := func(token string) {
-		requireError(t, os.WriteFile(stores.credentialsFile, fmt.Appendf(nil, "%saws_session_token = %s\n", keys, token), 0o600), nil)
+		require.NoError(t, os.WriteFile(stores.credentialsFile, fmt.Appendf(nil, "%saws_session_token = %s\n", keys, token), 0o600))
 	}
 	writeToken("token-1")
 	client := stores.openBucket(t)
@@ -120,7 +121,7 @@ func TestExpiredTokenIsRenewed(t *testing.T) {
 		t.Fatalf("expected a transient error, actual %v", err)
 	}
 	writeToken("token-2")
-	requireError(t, client.Put(t.Context(), "a", nil), nil)
+	require.NoError(t, client.Put(t.Context(), "a", nil))
 }
 
 func TestRequestsAreSignedWithTheTimeOfTheStore(t *testing.T) {
@@ -129,9 +130,9 @@ func TestRequestsAreSignedWithTheTimeOfTheStore(t *testing.T) {
 	client := stores.openBucket(t)
 	for _, offset := range []time.Duration{time.Hour, -400 * 24 * time.Hour, 0} {
 		stores.setFaults(t, objstore.Faults{ClockOffset: offset})
-		requireError(t, client.Verify(t.Context()), nil)
+		require.NoError(t, client.Verify(t.Context()))
 		reading, err := client.ReadClock(t.Context(), 0)
-		requireError(t, err, nil)
+		require.NoError(t, err)
 		now := time.Now()
 		if earliest, latest := reading.GetBounds(now); earliest.After(now.Add(offset)) || latest.Before(now.Add(offset)) {
 			t.Errorf("offset %s: the reading from %s to %s excludes the time of the store", offset, earliest, latest)
@@ -153,13 +154,13 @@ func TestVerifyAcceptsOneWriteEachSecond(t *testing.T) {
 		}
 		store.ServeHTTP(writer, request)
 	})
-	requireError(t, stores.openBucket(t).Verify(t.Context()), nil)
+	require.NoError(t, stores.openBucket(t).Verify(t.Context()))
 }
 
 func TestVerifyAcceptsRepeatedRequests(t *testing.T) {
 	store := buckettest.NewMemory()
 	store.SetHook(buckettest.RepeatRequests(nil))
-	requireError(t, bucket.NewSharded(store).Verify(t.Context()), nil)
+	require.NoError(t, bucket.NewSharded(store).Verify(t.Context()))
 }
 
 func TestReadFromSilentStoreIsNotRepeated(t *testing.T) {
@@ -197,13 +198,13 @@ func TestClientStaysWithinItsPrefix(t *testing.T) {
 		store.ServeHTTP(writer, request)
 	})
 	whole := stores.openBucket(t)
-	requireError(t, whole.Put(t.Context(), "team ab/key", nil), nil)
+	require.NoError(t, whole.Put(t.Context(), "team ab/key", nil))
 	isRestricted.Store(true)
 	for _, path := range []string{"logs/team%20a", "logs/team a/"} {
 		client, err := bucket.Open(bucket.Config{URL: bucket.FormatURL(path, stores.endpoints...), CredentialsFile: stores.credentialsFile})
-		requireError(t, err, nil)
-		requireError(t, client.Verify(t.Context()), nil)
-		requireError(t, client.Put(t.Context(), "key", []byte(path)), nil)
+		require.NoError(t, err)
+		require.NoError(t, client.Verify(t.Context()))
+		require.NoError(t, client.Put(t.Context(), "key", []byte(path)))
 		requireContent(t, client, "key", path)
 		requireListing(t, client, "", []string{"key"})
 	}
@@ -223,7 +224,7 @@ func TestThrottlingWithStatus400IsRetried(t *testing.T) {
 				store.ServeHTTP(writer, request)
 			}
 		}).openBucket(t)
-		requireError(t, client.Put(t.Context(), "a", nil), nil)
+		require.NoError(t, client.Put(t.Context(), "a", nil))
 	}
 }
 
@@ -265,16 +266,16 @@ func TestWrongDateOfAGatewayFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	client := openBehindDateGateway(t, 20*time.Minute)
 	for range 3 {
-		requireError(t, client.Put(t.Context(), "a", nil), nil)
+		require.NoError(t, client.Put(t.Context(), "a", nil))
 	}
 }
 
 func TestClockReadingIncludesTheTimeOfAStoreThatRoundsUp(t *testing.T) {
 	t.Parallel()
 	client := openBehindDateGateway(t, time.Second-time.Nanosecond)
-	requireError(t, client.Put(t.Context(), "a", nil), nil)
+	require.NoError(t, client.Put(t.Context(), "a", nil))
 	reading, err := client.ReadClock(t.Context(), time.Hour)
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	now := time.Now()
 	if earliest, latest := reading.GetBounds(now); now.Before(earliest) || now.After(latest) {
 		t.Errorf("expected bounds around %s, actual %s and %s", now, earliest, latest)
@@ -290,6 +291,6 @@ func TestMissingObjectNeedsNoRetryDelay(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	_, _, err := client.Get(ctx, "a", "")
-	requireError(t, err, bucket.ErrNotFound)
-	requireError(t, client.ReadRange(ctx, "a", 0, make([]byte, 1)), bucket.ErrNotFound)
+	require.ErrorIs(t, err, bucket.ErrNotFound)
+	require.ErrorIs(t, client.ReadRange(ctx, "a", 0, make([]byte, 1)), bucket.ErrNotFound)
 }

@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/require"
 	"ringlog/internal/status"
 )
 
@@ -34,7 +35,7 @@ func TestClientHidesOneFaultyResponse(t *testing.T) {
 					store.ServeHTTP(writer, request)
 				}
 			}).openBucket(t)
-			requireError(t, client.Put(t.Context(), "key", []byte(content)), nil)
+			require.NoError(t, client.Put(t.Context(), "key", []byte(content)))
 			data, _, err := client.Get(t.Context(), "key", "")
 			if count := readCount.Swap(0); err != nil || string(data) != content || count != expectedGetCount {
 				t.Errorf("Get returned %q and %v after %d requests, expected %q after %d", data, err, count, content, expectedGetCount)
@@ -44,14 +45,14 @@ func TestClientHidesOneFaultyResponse(t *testing.T) {
 				t.Errorf("ReadRange returned %q and %v, expected %q", part, err, content[1:4])
 			}
 			_, _, err = client.Get(t.Context(), "ke", "")
-			requireError(t, err, bucket.ErrNotFound)
+			require.ErrorIs(t, err, bucket.ErrNotFound)
 		})
 	}
 }
 
 func TestReadThatNoResponseConfirmsIsUnavailable(t *testing.T) {
 	memory := buckettest.NewMemory()
-	requireError(t, memory.Put(t.Context(), "key", []byte{0}), nil)
+	require.NoError(t, memory.Put(t.Context(), "key", []byte{0}))
 	var responseCount byte
 	for name, injectFault := range map[string]func(string, []byte) error{
 		"missing": func(string, []byte) error { return bucket.ErrNotFound },

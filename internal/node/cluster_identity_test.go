@@ -14,25 +14,19 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/vfs"
 	"ringlog/internal/write/ingester"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 type servedBucket struct {
 	*bucket.Client
@@ -42,31 +36,26 @@ type servedBucket struct {
 // startBucket serves an empty bucket, and calls beforeWrite with the path of each PUT.
 func startBucket(t *testing.T, beforeWrite func(path string)) servedBucket {
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
-	handler := requireResult(objstore.Open(objstore.Config{
-		DataDirectory: t.TempDir(), BucketName: "logs", KeyPair: requireResult(objstore.LoadOrCreateKeyPair(credentialsFile)),
-	}))
+	handler := objstoretest.NewHandler(t, credentialsFile)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
 			beforeWrite(request.URL.Path)
 		}
 		handler.ServeHTTP(writer, request)
 	}))
-	t.Cleanup(func() {
-		server.Close()
-		requireNoError(t, handler.Close())
-	})
+	t.Cleanup(server.Close)
 	config := bucket.Config{URL: bucket.FormatURL("logs", server.URL), CredentialsFile: credentialsFile}
-	return servedBucket{requireResult(bucket.Open(config)), config}
+	return servedBucket{require.Value(bucket.Open(config)), config}
 }
 
 // openDiskWithState returns a new data directory whose replica of partition 1 has state.
 func openDiskWithState(t *testing.T, state replica.State) *ingester.Disk {
 	directory := t.TempDir()
-	disk := requireResult(ingester.OpenDisk(directory))
-	t.Cleanup(func() { requireNoError(t, disk.Close()) })
-	stateFile := requireResult(cbor.Marshal(map[string]any{"Partition": 1, "State": state}))
-	requireNoError(t, vfs.OS{}.MakeDirectory(filepath.Join(directory, "replicas")))
-	requireNoError(t, vfs.WriteChecked(vfs.OS{}, filepath.Join(directory, "replicas", "1.state"), 1, stateFile))
+	disk := require.Value(ingester.OpenDisk(directory))
+	t.Cleanup(func() { require.NoError(t, disk.Close()) })
+	stateFile := require.Value(cbor.Marshal(map[string]any{"Partition": 1, "State": state}))
+	require.NoError(t, vfs.OS{}.MakeDirectory(filepath.Join(directory, "replicas")))
+	require.NoError(t, vfs.WriteChecked(vfs.OS{}, filepath.Join(directory, "replicas", "1.state"), 1, stateFile))
 	return disk
 }
 
@@ -74,13 +63,13 @@ func TestMoveAfterTheRebuildOfALostLedgerIsAccepted(t *testing.T) {
 	ctx, store := t.Context(), startBucket(t, func(string) {})
 	published := model.NewIDSet(model.ID{Sequence: 1})
 	ledgers := catalog.NewStore(catalog.Config{Bucket: store.Client})
-	requireNoError(t, ledgers.MarkPublished(ctx, 1, published))
+	require.NoError(t, ledgers.MarkPublished(ctx, 1, published))
 	disk := openDiskWithState(t, replica.State{LastPublishedNotices: published})
 	checkMove := func() error { return new(node).checkMoveIsComplete(ctx, &services{bucket: store.Client, disk: disk}) }
-	requireNoError(t, checkMove())
+	require.NoError(t, checkMove())
 
-	requireNoError(t, errors.Join(store.Delete(ctx, "ledgers/1"), store.Delete(ctx, "versions/ledgers/1"), ledgers.RebuildLedger(ctx, 1)))
-	requireNoError(t, checkMove())
+	require.NoError(t, errors.Join(store.Delete(ctx, "ledgers/1"), store.Delete(ctx, "versions/ledgers/1"), ledgers.RebuildLedger(ctx, 1)))
+	require.NoError(t, checkMove())
 }
 
 func TestNodeExitsIfTheBucketIsMarkedAsMovedBeforeItsRegistration(t *testing.T) {
@@ -91,8 +80,8 @@ func TestNodeExitsIfTheBucketIsMarkedAsMovedBeforeItsRegistration(t *testing.T) 
 	store := startBucket(t, func(path string) {
 		if strings.HasSuffix(path, "/ring/nodes/late") && len(stores) > 0 {
 			store := <-stores
-			binding := requireResult(identity.ReadStatus(ctx, store)).Binding
-			requireNoError(t, identity.MarkMoved(ctx, store, binding, bucket.Location{Path: "new"}))
+			binding := require.Value(identity.ReadStatus(ctx, store)).Binding
+			require.NoError(t, identity.MarkMoved(ctx, store, binding, bucket.Location{Path: "new"}))
 		}
 	})
 	stores <- store
@@ -161,8 +150,8 @@ func TestNodesThatWereStartingDuringAMoveGetNoPartition(t *testing.T) {
 			t.Fatal(context.Cause(ctx))
 		}
 	}
-	binding := requireResult(identity.ReadStatus(ctx, store)).Binding
-	requireNoError(t, identity.MarkMoved(ctx, store, binding, bucket.Location{Path: "new"}))
+	binding := require.Value(identity.ReadStatus(ctx, store)).Binding
+	require.NoError(t, identity.MarkMoved(ctx, store, binding, bucket.Location{Path: "new"}))
 	close(isMarked)
 	<-ctx.Done()
 	if cause := context.Cause(ctx); !errors.Is(cause, errRefused) {

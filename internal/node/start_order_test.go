@@ -13,22 +13,16 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/wait/waittest"
 )
-
-func requireResult[Result any](result Result, err error) Result {
-	if err != nil {
-		panic(err)
-	}
-	return result
-}
 
 var ringVersionMetric = regexp.MustCompile(`(?m)^ringlog_ring_version [1-9]\d*$`)
 
@@ -39,7 +33,7 @@ func readRingVersionMetric(address string) string {
 		return ""
 	}
 	defer response.Body.Close()
-	return string(ringVersionMetric.Find(requireResult(io.ReadAll(response.Body))))
+	return string(ringVersionMetric.Find(require.Value(io.ReadAll(response.Body))))
 }
 
 // The ring changes just before the registration applies, and then cannot be read for a while. The node's previous
@@ -48,10 +42,7 @@ func TestT5NodeServesNoRingFromBeforeItsRegistration(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
-	handler := requireResult(objstore.Open(objstore.Config{
-		DataDirectory: t.TempDir(), BucketName: "logs", KeyPair: requireResult(objstore.LoadOrCreateKeyPair(credentialsFile)),
-	}))
-	defer handler.Close()
+	handler := objstoretest.NewHandler(t, credentialsFile)
 	registrationArrived, ringChanged := make(chan struct{}), make(chan struct{})
 	var hasRegistered, isRingUnreadable atomic.Bool
 	var refusedReadCount atomic.Int64
@@ -75,15 +66,15 @@ func TestT5NodeServesNoRingFromBeforeItsRegistration(t *testing.T) {
 		BucketURL: bucket.FormatURL("logs", server.URL), BucketCredentialsFile: credentialsFile, IsLocalCluster: true,
 		MemoryLimit: 4 << 30, Logger: slog.New(slog.DiscardHandler),
 	}
-	store := requireResult(bucket.Open(bucket.Config{URL: config.BucketURL, CredentialsFile: credentialsFile}))
+	store := require.Value(bucket.Open(bucket.Config{URL: config.BucketURL, CredentialsFile: credentialsFile}))
 	// The other nodes are unreachable, since the object store does not speak their protocol.
 	peers := ringtest.NewNodes(3)
 	for index := range peers {
 		peers[index].RPCAddress = server.Listener.Addr().String()
 	}
 	state := ringtest.NewRing(t, peers).Clone()
-	state.ClusterID = requireResult(identity.Load(ctx, store, "")).ID
-	first := requireResult(ring.Write(ctx, store, ring.Stored{}, requireResult(ring.New(state))))
+	state.ClusterID = require.Value(identity.Load(ctx, store, "")).ID
+	first := require.Value(ring.Write(ctx, store, ring.Stored{}, require.Value(ring.New(state))))
 
 	exit := make(chan error, 1)
 	go func() {
@@ -99,7 +90,7 @@ func TestT5NodeServesNoRingFromBeforeItsRegistration(t *testing.T) {
 	case err := <-exit:
 		t.Fatalf("the node exited before its registration: %v", err)
 	}
-	requireResult(ring.Write(ctx, store, first, ringtest.Modify(t, first.Ring, func(*ring.State) {})))
+	require.Value(ring.Write(ctx, store, first, ringtest.Modify(t, first.Ring, func(*ring.State) {})))
 	isRingUnreadable.Store(true)
 	close(ringChanged)
 

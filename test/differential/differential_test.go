@@ -24,6 +24,7 @@ import (
 
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 )
 
 var (
@@ -64,13 +65,6 @@ func TestClusterMatchesNaiveEvaluator(t *testing.T) {
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // scenario is the client of one seed.
 type scenario struct {
 	*generator
@@ -83,13 +77,13 @@ type scenario struct {
 
 func (s *scenario) sendRequest(path, idempotencyKey string, body []byte) (status int, response []byte) {
 	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPost, pick(s.generator, s.nodeURLs...)+path, bytes.NewReader(body))
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	request.Header = http.Header{"X-Scope-Orgid": {s.tenant}, "Content-Type": {"application/json"}, "Idempotency-Key": {idempotencyKey}}
 	reply, err := http.DefaultClient.Do(request)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	defer reply.Body.Close()
 	response, err = io.ReadAll(reply.Body)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return reply.StatusCode, response
 }
 
@@ -110,7 +104,7 @@ func (s *scenario) pushNewEntries() {
 		streams = append(streams, map[string]any{"stream": s.streams[e.streamIndex], "values": [][]any{{s.formatTime(e.timestamp), e.line, e.metadata}}})
 	}
 	body, err := json.Marshal(map[string]any{"streams": streams})
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	key := pick(s.generator, "", strconv.Itoa(len(s.senders)))
 	send := func() { s.requireSuccess("/loki/api/v1/push", key, body) }
 	send()
@@ -158,7 +152,7 @@ func (s *scenario) fetchResult(endpoint string, parameters url.Values, expectedE
 	var response struct {
 		Data struct{ Result []resultSeries }
 	}
-	requireNoError(s.t, json.Unmarshal(body, &response))
+	require.NoError(s.t, json.Unmarshal(body, &response))
 	return response.Data.Result
 }
 
@@ -234,7 +228,7 @@ func (s *scenario) verifyMetricQuery() {
 			}
 			var err error
 			actual[key], err = parseNumber(point[1].(string))
-			requireNoError(s.t, err)
+			require.NoError(s.t, err)
 		}
 	}
 	s.requireEqualResults(parameters, expected, actual)

@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/client"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -113,9 +114,9 @@ func createToken(t *testing.T, operator *client.Client, tenant string) string {
 	body, err := operator.Do(t.Context(), client.Request{
 		Method: http.MethodPost, Path: "/admin/tokens", Body: fmt.Appendf(nil, `{"tenant":%q,"scopes":["read","write"]}`, tenant),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var token struct{ Credential string }
-	requireNoError(t, json.Unmarshal(body, &token))
+	require.NoError(t, json.Unmarshal(body, &token))
 	return token.Credential
 }
 
@@ -123,12 +124,12 @@ func TestRealAgentsDeliverEveryLine(t *testing.T) {
 	t.Parallel()
 	const operatorToken = "operator-token-from-file"
 	tokenPath := filepath.Join(t.TempDir(), "operator-token")
-	requireNoError(t, os.WriteFile(tokenPath, []byte(operatorToken), 0o600))
+	require.NoError(t, os.WriteFile(tokenPath, []byte(operatorToken), 0o600))
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--auth=token", "--operator-token-file", tokenPath}})
 	nodeURL := cluster.Nodes[0].HTTPURL
 	newClient := func(t *testing.T, token string) *client.Client {
 		created, err := client.New(client.Config{URL: nodeURL, Token: token, Retry: client.RetryPolicy{Timeout: clustertest.StartTimeout}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return created
 	}
 	for _, testCase := range agentCases {
@@ -140,7 +141,7 @@ func TestRealAgentsDeliverEveryLine(t *testing.T) {
 			for index := range testCase.lineCount {
 				expected = append(expected, fmt.Sprintf(`%05d größe "quoted" C:\path`, index))
 			}
-			requireNoError(t, os.WriteFile(filepath.Join(directory, "input.log"), []byte(strings.Join(expected, "\n")+"\n"), 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "input.log"), []byte(strings.Join(expected, "\n")+"\n"), 0o600))
 			config := strings.NewReplacer("$ADDRESS", strings.TrimPrefix(nodeURL, "http://"), "$DIRECTORY", directory,
 				"$TENANT", testCase.tenant, "$TOKEN", token).Replace(testCase.program.inputConfig + testCase.outputConfig)
 			startTime := time.Now().Add(-time.Minute)
@@ -152,7 +153,7 @@ func TestRealAgentsDeliverEveryLine(t *testing.T) {
 				result, err := reader.QueryRange(t.Context(), client.Query{
 					Expression: testCase.query, Start: startTime.UnixNano(), End: time.Now().UnixNano(), Limit: client.MaxPageSize,
 				})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				actual = actual[:0]
 				for _, entry := range result.Entries {
 					actual = append(actual, entry.Line)
@@ -160,7 +161,7 @@ func TestRealAgentsDeliverEveryLine(t *testing.T) {
 				return len(actual) >= len(expected)
 			})
 			slices.Sort(actual)
-			requireEqual(t, expected, actual)
+			require.Equal(t, expected, actual)
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/client"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 )
 
 // clientMessages are what each client logs. The npm clients give many of the repeated messages equal timestamps.
@@ -58,17 +59,17 @@ func TestRealClientsPush(t *testing.T) {
 			testCase.send(t, cluster.Nodes[0].HTTPURL)
 
 			reader, err := client.New(client.Config{URL: cluster.Nodes[1].HTTPURL, Tenant: "acme"})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			result, err := reader.QueryRange(t.Context(), client.Query{
 				Expression: fmt.Sprintf(`{service_name="checkout"} | detected_level="warn" %s`, testCase.pipeline),
 				Start:      startTime.UnixNano(), End: time.Now().Add(time.Second).UnixNano(), Limit: 1000, Forward: true,
 			})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var actual []string
 			for _, entry := range result.Entries {
 				actual = append(actual, entry.Line)
 			}
-			requireEqual(t, clientMessages, actual)
+			require.Equal(t, clientMessages, actual)
 		})
 	}
 }

@@ -11,10 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
-
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 )
 
 const toolDirectory = "../../.ci/tools/bin"
@@ -25,7 +24,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func findProgram(t *testing.T, name string) string {
 	t.Helper()
 	toolPath, err := filepath.Abs(filepath.Join(toolDirectory, name))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, candidate := range []string{toolPath, name} {
 		if path, err := exec.LookPath(candidate); err == nil {
 			return path
@@ -40,14 +39,14 @@ func startServer(t *testing.T, name string, files map[string]string, arguments .
 	t.Helper()
 	directory := t.TempDir()
 	for fileName, content := range files {
-		requireNoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte(content), 0o600))
 	}
 	var log strings.Builder
 	server := exec.CommandContext(t.Context(), findProgram(t, name), arguments...)
 	server.Dir, server.Stdout, server.Stderr = directory, &log, &log
 	// SeaweedFS writes log files to its temporary directory.
 	server.Env = append(os.Environ(), "TMPDIR="+directory)
-	requireNoError(t, localcluster.StartCommand(server))
+	require.NoError(t, localcluster.StartCommand(server))
 	t.Cleanup(func() {
 		_ = server.Wait() // The end of the test's context kills the server.
 		if t.Failed() {
@@ -76,18 +75,4 @@ func newNodeCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), findProgram(t, "node"), arguments...)
 	command.Dir = "node"
 	return command
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireEqual[Value any](t *testing.T, expected, actual Value) {
-	t.Helper()
-	if difference := cmp.Diff(expected, actual); difference != "" {
-		t.Fatalf("-expected +actual:\n%.3000s", difference)
-	}
 }

@@ -14,17 +14,18 @@ import (
 	"ringlog/internal/client"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 )
 
 // listOrderNumbers returns N of each line with "order N" that node has for the tenant acme, oldest first.
 func listOrderNumbers(t *testing.T, node *localcluster.Process) (numbers []string) {
 	t.Helper()
 	reader, err := client.New(client.Config{URL: node.HTTPURL, Tenant: "acme", Retry: client.RetryPolicy{Timeout: time.Minute}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	query := client.Query{Expression: "{app=\"checkout\"} | regexp `order (?P<n>\\d+)` | line_format `{{.n}}`",
 		Start: time.Now().Add(-time.Hour).UnixNano(), End: time.Now().Add(time.Minute).UnixNano(), Forward: true}
 	for page, err := range reader.QueryPages(t.Context(), query, client.MaxPageSize) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, entry := range page.Entries {
 			numbers = append(numbers, entry.Line)
 		}
@@ -47,30 +48,30 @@ func TestNodeJSPipelineDeliversEachLineAcrossARestart(t *testing.T) {
 		t.Run(library, func(t *testing.T) {
 			cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
 			lines, err := newNodeCommand(t, "print_lines.js", library, strconv.Itoa(lineCount)).Output()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			push := exec.CommandContext(t.Context(), clustertest.GetProgramPath(t, "ringlog"), "push", "--url", cluster.Nodes[0].HTTPURL,
 				"--tenant", "acme", "--label", "app=checkout", "--retry-timeout", "24h")
 			var messages bytes.Buffer
 			push.Stderr = &messages
 			input, err := push.StdinPipe()
-			requireNoError(t, err)
-			requireNoError(t, push.Start())
+			require.NoError(t, err)
+			require.NoError(t, push.Start())
 
 			// The command reads ahead by at most two batches, so it is pushing when this write returns.
 			const bytesBeforeRestart = 5 << 20
 			_, err = input.Write(lines[:bytesBeforeRestart])
-			requireNoError(t, err)
+			require.NoError(t, err)
 			cluster.Nodes[0].Kill()
 			go func() {
 				defer input.Close()
 				_, _ = input.Write(lines[bytesBeforeRestart:]) // An error shows as missing lines.
 			}()
-			requireNoError(t, localcluster.StartProcesses(t.Context(), cluster.Nodes[0]))
+			require.NoError(t, localcluster.StartProcesses(t.Context(), cluster.Nodes[0]))
 
 			if err := push.Wait(); !strings.Contains(messages.String(), "skipped 1 overlong line; all other lines are stored") {
 				t.Fatalf("ringlog push: %v\n%s", err, &messages)
 			}
-			requireEqual(t, formatNumbers(lineCount), listOrderNumbers(t, cluster.Nodes[1]))
+			require.Equal(t, formatNumbers(lineCount), listOrderNumbers(t, cluster.Nodes[1]))
 		})
 	}
 }
@@ -84,7 +85,7 @@ func TestPinoLokiDeliversABurst(t *testing.T) {
 	}
 	runCommand(t, newNodeCommand(t, arguments...))
 	// Two batches with lines of one millisecond may arrive in either order.
-	requireEqual(t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(listOrderNumbers(t, cluster.Nodes[1]))))
+	require.Equal(t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(listOrderNumbers(t, cluster.Nodes[1]))))
 }
 
 // A limit of docs/guarantees.md: after a 400, the library resends its lines in a larger batch.
@@ -92,5 +93,5 @@ func TestWinstonLokiRepeatsButLosesNoLineAfterAnInvalidLine(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
 	runCommand(t, newNodeCommand(t, "resend_winston.js", cluster.Nodes[0].HTTPURL))
-	requireEqual(t, []string{"0", "0", "1"}, listOrderNumbers(t, cluster.Nodes[1]))
+	require.Equal(t, []string{"0", "0", "1"}, listOrderNumbers(t, cluster.Nodes[1]))
 }

@@ -15,6 +15,7 @@ import (
 
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -35,7 +36,7 @@ rules:
 func sendTenantRequest(t *testing.T, method, url, body string) string {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("X-Scope-OrgID", "acme")
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
@@ -44,7 +45,7 @@ func sendTenantRequest(t *testing.T, method, url, body string) string {
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return fmt.Sprintf("status %d\n%s", response.StatusCode, content)
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -27,7 +28,7 @@ import (
 func TestSeaweedFSStoresNoDamagedUpload(t *testing.T) {
 	address := startSeaweedFS(t)
 	administrator, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("test", "testsecret", ""), Region: "us-east-1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waittest.WaitUntil(t, clustertest.StartTimeout, "the bucket is created", func() bool {
 		return administrator.MakeBucket(t.Context(), "logs", minio.MakeBucketOptions{}) == nil
 	})
@@ -45,17 +46,17 @@ func TestSeaweedFSStoresNoDamagedUpload(t *testing.T) {
 	defer proxy.Close()
 
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
-	requireNoError(t, os.WriteFile(credentialsFile, []byte(seaweedFSCredentials), 0o600))
+	require.NoError(t, os.WriteFile(credentialsFile, []byte(seaweedFSCredentials), 0o600))
 	client, err := bucket.Open(bucket.Config{URL: "s3://logs?endpoint=" + proxy.URL, CredentialsFile: credentialsFile})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waittest.WaitUntil(t, clustertest.StartTimeout, "SeaweedFS has volumes", func() bool { return client.Verify(t.Context()) == nil })
 	// SeaweedFS divides the larger object into chunks.
 	for _, size := range []int{100, 20 << 20} {
 		key, expected := strconv.Itoa(size), bytes.Repeat([]byte{'a'}, size)
 		isDamaging.Store(true)
-		requireNoError(t, client.Put(t.Context(), key, expected))
+		require.NoError(t, client.Put(t.Context(), key, expected))
 		actual, etag, err := client.Get(t.Context(), key, "")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if isIntact := bytes.Equal(expected, actual); !isIntact || etag != bucket.ComputeETag(expected) {
 			t.Errorf("%d bytes: expected an intact upload with its MD5 as the ETag; actual isIntact %t, ETag %s", size, isIntact, etag)
 		}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -27,7 +28,7 @@ func startSeaweedFS(t *testing.T) string {
 	// Each component needs an HTTP and a gRPC port, like a node. A bucket takes up to 7 volumes.
 	components := []string{"s3", "master", "volume", "filer"}
 	basePort, err := clustertest.FindFreeBasePort(len(components))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	arguments := []string{
 		"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3", "-s3.config=s3.json",
 		"-s3.port.iceberg=0", "-master.volumeSizeLimitMB=256", "-volume.max=1000", "-volume.minFreeSpace=100MiB",
@@ -51,7 +52,7 @@ func startSeaweedFS(t *testing.T) string {
 
 func TestEndToEndTestsPassOnSeaweedFS(t *testing.T) {
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
-	requireNoError(t, os.WriteFile(credentialsFile, []byte(seaweedFSCredentials), 0o600))
+	require.NoError(t, os.WriteFile(credentialsFile, []byte(seaweedFSCredentials), 0o600))
 	output := runCommand(t, exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-timeout=25m", "-v", "ringlog/test"),
 		clustertest.S3AddressVariable+"="+startSeaweedFS(t), clustertest.S3CredentialsFileVariable+"="+credentialsFile)
 	// The skipped test shows that the variables took effect.

@@ -9,13 +9,14 @@ import (
 	"testing"
 
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 )
 
 // The benchmark's checker must accept the answers of a log store that shares no code with it.
 func TestBenchmarkRunsAgainstVictoriaLogs(t *testing.T) {
 	t.Parallel()
 	basePort, err := clustertest.FindFreeBasePort(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output := runCommand(t, exec.CommandContext(t.Context(), clustertest.GetProgramPath(t, "ringlog-bench"),
 		"--system", "victorialogs", "--binary", findProgram(t, "victoria-logs"), "--base-port", strconv.Itoa(basePort),
 		"--data-dir", t.TempDir(), "--tenants", "4", "--streams", "200", "--lines", "20000", "--lines-per-push", "100",

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/tenant"
 )
 
@@ -19,9 +20,9 @@ func TestWebPage(t *testing.T) {
 	headerCluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
 	tokenCluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--auth=token"}})
 	store, err := bucket.Open(bucket.Config{URL: tokenCluster.BucketURL, CredentialsFile: tokenCluster.CredentialsFile})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, token, err := tenant.NewRegistry(store).CreateToken(t.Context(), "acme", []tenant.Scope{tenant.ScopeRead, tenant.ScopeWrite}, "test")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Log(runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "--test-concurrency=1",
 		"web.test.js", "web_accuracy.test.js", "web_faults.test.js", "web_incident.test.js", "web_live.test.js", "web_stopped_bucket.test.js"),
 		"CHROMIUM_PATH="+findProgram(t, "chromium"),

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/goldentest"
+	"ringlog/internal/require"
 )
 
 // An object file holds the time of its upload, so only reading is pinned.
@@ -25,23 +26,23 @@ func requireObjectFile(t *testing.T, goldenName string, contentHash [16]byte) {
 	expectedETag := fmt.Sprintf(`"%x"`, contentHash)
 	const key, content, fileName = "level0/1/a", "content", "37ae0f268e95d2196e852aca4466983f"
 	written, err := openStore(t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer written.directory.Close()
 	_, err = written.putObject(key, strings.NewReader(content), acceptAnyETag)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	current, err := os.ReadFile(written.getPath(key))
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, fileName), goldentest.Read(t, goldenName, current), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, fileName), goldentest.Read(t, goldenName, current), 0o600))
 	reopened, err := openStore(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer reopened.directory.Close()
 	file, metadata, err := reopened.openObject(key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	actual, err := io.ReadAll(io.LimitReader(file, metadata.size))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if string(actual) != content || metadata.etag != expectedETag {
 		t.Fatalf("read %q with ETag %s, expected %q with ETag %s", actual, metadata.etag, content, expectedETag)
 	}

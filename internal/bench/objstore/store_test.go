@@ -12,37 +12,31 @@ import (
 	"testing/iotest"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func acceptAnyETag(string, string) error { return nil }
 
 func TestReopenedStoreHasExactlyTheCompletedWrites(t *testing.T) {
 	directory := t.TempDir()
 	first, err := openStore(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := openStore(directory); err == nil {
 		t.Fatal("a second store opened the locked directory")
 	}
 	expected, err := first.putObject("kept", strings.NewReader("content"), acceptAnyETag)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = first.putObject("deleted", strings.NewReader("content"), acceptAnyETag)
-	requireNoError(t, errors.Join(err, first.deleteObject("deleted")))
+	require.NoError(t, errors.Join(err, first.deleteObject("deleted")))
 	truncated := io.MultiReader(strings.NewReader("part"), iotest.ErrReader(io.ErrUnexpectedEOF))
 	if _, err := first.putObject("kept", truncated, acceptAnyETag); err == nil {
 		t.Fatal("a truncated upload succeeded")
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(directory, temporaryFilePrefix+"interrupted"), nil, 0o600))
-	requireNoError(t, first.directory.Close())
+	require.NoError(t, os.WriteFile(filepath.Join(directory, temporaryFilePrefix+"interrupted"), nil, 0o600))
+	require.NoError(t, first.directory.Close())
 
 	second, err := openStore(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer second.directory.Close()
 	if actual, _ := second.listObjects("", "", 10); len(actual) != 1 || actual[0] != expected {
 		t.Errorf("expected only %+v, actual %+v", expected, actual)
@@ -69,7 +63,7 @@ func TestParseByteRange(t *testing.T) {
 
 func TestUnsignedRequestsAreRefused(t *testing.T) {
 	server, err := Open(Config{DataDirectory: t.TempDir(), BucketName: "logs", KeyPair: bucket.KeyPair{AccessKeyID: "id", SecretAccessKey: "secret"}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer server.Close()
 	for _, target := range []string{"/logs/key", faultsPath + "?error-rate=1"} {
 		response := httptest.NewRecorder()

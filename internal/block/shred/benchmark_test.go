@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"ringlog/internal/require"
 	"ringlog/internal/textsearch"
 )
 
@@ -47,7 +48,7 @@ func BenchmarkRebuild(b *testing.B) {
 				source := block.encodeSource(b)
 				for b.Loop() {
 					lines.Reset()
-					requireNoError(b, block.openColumn(b, &reader, source).AppendRows(&lines, rows))
+					require.NoError(b, block.openColumn(b, &reader, source).AppendRows(&lines, rows))
 				}
 			})
 		})
@@ -74,7 +75,7 @@ func BenchmarkFilter(b *testing.B) {
 				all := slices.Repeat([]bool{true}, len(keep))
 				for b.Loop() {
 					copy(keep, all)
-					requireNoError(b, block.openColumn(b, &reader, source).Filter(requirement, keep))
+					require.NoError(b, block.openColumn(b, &reader, source).Filter(requirement, keep))
 				}
 				b.ReportMetric(float64(source.readBytes/b.N), "read-bytes")
 			})

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"ringlog/internal/require"
 )
 
 // Any tree is lossless, so a broken heuristic shows only in the size of a block and in the classes of its fields.
@@ -16,7 +18,7 @@ func TestGeneratedLinesKeepTheirStructure(t *testing.T) {
 			t.Errorf("%s: the compression ratio is %.2f, expected at least %.1f", block.name, ratio, minRatios[index])
 		}
 		shapes, err := block.openColumn(t, new(Reader), source).ReadShapes()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if index == 0 && !slices.ContainsFunc(shapes.Pieces, func(piece Piece) bool { return piece.Class == ClassArray }) {
 			t.Errorf("%s: no field is an array", block.name)
 		}

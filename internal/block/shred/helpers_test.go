@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/bench/workload"
+	"ringlog/internal/require"
 	"ringlog/internal/textsearch"
 )
 
@@ -32,9 +33,9 @@ func newTestBlock(name string, lines [][]byte) *testBlock {
 func generateBlock(t testing.TB, presetName string, service uint32, size int) *testBlock {
 	t.Helper()
 	preset, err := workload.GetPreset(presetName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	load, err := workload.New(preset.Config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var lines []workload.Line
 	for index, total := 0, 0; total < size; index++ {
 		for line := range load.GetLines(workload.Push{Index: index, Timestamp: startTimestamp + int64(index*preset.LinesPerPush)*25_000}) {
@@ -69,7 +70,7 @@ func (b *testBlock) encodeWith(t testing.TB, encoder *Encoder) Sections {
 	encoder.Reset(b.timestamps)
 	encoder.AddLines(b.lines)
 	sections, err := encoder.Finish()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return sections
 }
 
@@ -78,18 +79,11 @@ func (b *testBlock) encodeSource(t testing.TB) *MemorySource {
 }
 
 func (b *testBlock) openColumn(t testing.TB, reader *Reader, source Source) Column {
-	requireNoError(t, reader.Open(source, len(b.timestamps), 1))
+	require.NoError(t, reader.Open(source, len(b.timestamps), 1))
 	return reader.GetColumn(0)
 }
 
 func countBytes(sections Sections) int { return len(bytes.Join(sections[:], nil)) }
-
-func requireNoError(t testing.TB, err error) {
-	if err != nil {
-		t.Helper()
-		t.Fatal(err)
-	}
-}
 
 // recordingSource records the sections that are read.
 type recordingSource struct {
@@ -111,7 +105,7 @@ func (b *testBlock) checkFilter(t testing.TB, column Column, requirement textsea
 	for row := range keep {
 		keep[row] = row%17 != 16
 	}
-	requireNoError(t, column.Filter(requirement, keep))
+	require.NoError(t, column.Filter(requirement, keep))
 	for row, isKept := range keep {
 		if expected := row%17 != 16 && requirement.Match(b.lines.Get(row)); isKept != expected {
 			t.Fatalf("%s: filter %q gives %t for row %d, expected %t: %q", b.name, requirement[0][0].Text(), isKept, row, expected, b.lines.Get(row))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/require"
 	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/textsearch"
@@ -103,7 +104,7 @@ func BenchmarkHostileLines(b *testing.B) {
 				b.ReportAllocs()
 				source, random := block.encodeSource(b), rand.New(rand.NewPCG(8, 8))
 				for b.Loop() {
-					requireNoError(b, readEverything(new(Reader), source, block.lines.Len(), drawRequirement(block, random)))
+					require.NoError(b, readEverything(new(Reader), source, block.lines.Len(), drawRequirement(block, random)))
 				}
 			})
 		}
@@ -180,12 +181,12 @@ func TestSeveralColumns(t *testing.T) {
 		encoder.AddValues(columns[index].Data, spans)
 	}
 	sections, err := encoder.Finish()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var reader Reader
 	var values Values
-	requireNoError(t, reader.Open(&MemorySource{sections, block.timestamps}, len(block.timestamps), len(columns)))
+	require.NoError(t, reader.Open(&MemorySource{sections, block.timestamps}, len(block.timestamps), len(columns)))
 	for index := range columns {
-		requireNoError(t, reader.GetColumn(index).ReadValues(&values, rows))
+		require.NoError(t, reader.GetColumn(index).ReadValues(&values, rows))
 		for position, row := range rows {
 			if actual, expected := values.Dictionary.Get(int(values.Indexes[position])), columns[index].Get(int(row)); !bytes.Equal(actual, expected) {
 				t.Errorf("column %d has %q in row %d, expected %q", index, actual, row, expected)
@@ -205,7 +206,7 @@ func checkPairs(t *testing.T, reader *Reader, columns []Strings, rows []uint32) 
 		names.Append(bytes.Repeat([]byte("n"), 1+30*index))
 	}
 	var pairs Strings
-	requireNoError(t, reader.AppendPairs(&pairs, &names, rows))
+	require.NoError(t, reader.AppendPairs(&pairs, &names, rows))
 	for position, row := range rows {
 		var expected []byte
 		for index := range columns {

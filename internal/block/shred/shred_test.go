@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/require"
 	"ringlog/internal/textsearch"
 )
 
@@ -25,12 +26,12 @@ func checkSource(t testing.TB, block *testBlock, source Source, random *rand.Ran
 	t.Helper()
 	var reader Reader
 	var decoded Strings
-	requireNoError(t, block.openColumn(t, &reader, source).AppendAll(&decoded))
+	require.NoError(t, block.openColumn(t, &reader, source).AppendAll(&decoded))
 	rows := make([]uint32, block.lines.Len())
 	for row := range rows {
 		rows[row] = random.Uint32N(uint32(len(rows)))
 	}
-	requireNoError(t, block.openColumn(t, &reader, source).AppendRows(&decoded, rows))
+	require.NoError(t, block.openColumn(t, &reader, source).AppendRows(&decoded, rows))
 	for index, row := range rows {
 		if !bytes.Equal(decoded.Get(index), block.lines.Get(index)) || !bytes.Equal(decoded.Get(len(rows)+index), block.lines.Get(int(row))) {
 			t.Fatalf("%s: rows %d and %d are %q and %q, expected %q and %q", block.name, index, row, decoded.Get(index),
@@ -54,7 +55,7 @@ func checkFewRows(t testing.TB, block *testBlock, column Column, rows []uint32) 
 	t.Helper()
 	for count := 1; count <= min(len(rows)/2, 27); count *= 3 {
 		var decoded Strings
-		requireNoError(t, column.AppendRows(&decoded, rows[count:2*count]))
+		require.NoError(t, column.AppendRows(&decoded, rows[count:2*count]))
 		for index, row := range rows[count : 2*count] {
 			if expected := block.lines.Get(int(row)); !bytes.Equal(decoded.Get(index), expected) {
 				t.Fatalf("%s: row %d is %q, expected %q", block.name, row, decoded.Get(index), expected)
@@ -80,9 +81,9 @@ var stringPattern = regexp.MustCompile(`(?s)"([^"\\]|\\.)*"`)
 func checkShapes(t testing.TB, block *testBlock, column Column) {
 	t.Helper()
 	shapes, err := column.ReadShapes()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rowShapes, err := column.ReadRowShapes()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rowsByField := map[int][]uint32{}
 	for row, shapeIndex := range rowShapes {
 		for _, index := range shapes.Shapes[shapeIndex] {
@@ -97,7 +98,7 @@ func checkShapes(t testing.TB, block *testBlock, column Column) {
 			t.Fatalf("%s: field %d occurs twice in a shape", block.name, field)
 		}
 		valuesByField[field] = new(Values)
-		requireNoError(t, column.ReadField(valuesByField[field], field, rows))
+		require.NoError(t, column.ReadField(valuesByField[field], field, rows))
 		checkField(t, column, field, rows, valuesByField[field])
 	}
 	for row := range block.lines.Len() {
@@ -126,12 +127,12 @@ func checkShapes(t testing.TB, block *testBlock, column Column) {
 func checkField(t testing.TB, column Column, field int, rows []uint32, values *Values) {
 	t.Helper()
 	numbers, hasNumbers, err := column.ReadNumbers(nil, field, rows)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	example := values.Dictionary.Get(int(values.Indexes[len(rows)/2]))
 	text := string(example[len(example)*(field%3)/3:]) + strings.Repeat("0", field%2)
 	literal, minLength := textsearch.NewLiteral(cmp.Or(text, "x")), len(example)*(field%4/2)
 	isExcluded, err := column.ExcludesValues(field, minLength, textsearch.Clause{literal})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for position := range rows {
 		value := values.Dictionary.Get(int(values.Indexes[position]))
 		if isExcluded && (literal.Match(value) || len(value) < minLength) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"ringlog/internal/require"
 	"ringlog/internal/textsearch"
 )
 
@@ -14,7 +15,7 @@ func checkSketch(t testing.TB, block *testBlock, column Column, random *rand.Ran
 	t.Helper()
 	const maxTextCount = 3000
 	sketch, err := column.BuildSketch()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for textCount := 0; sketch != nil && block.lines.Len() > 0 && textCount < maxTextCount; textCount += 100 {
 		line := block.lines.Get(random.IntN(block.lines.Len()))
 		for ; len(line) > 0 && textCount < maxTextCount; line, textCount = line[1:], textCount+1 {
@@ -34,7 +35,7 @@ func TestSketchExcludesMostAbsentWordsAndIDs(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, block := range generateBlocks(t, 512<<10, "varied-long") {
 		sketch, err := block.openColumn(t, new(Reader), block.encodeSource(t)).BuildSketch()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, format := range []string{"%016[1]x%016[2]x", "trace_id=%016[1]x%016[2]x", "ORD-QZ%[1]XW", "OutOfMemory%[1]d"} {
 			passedCount := 0
 			for range textCount {

@@ -14,20 +14,14 @@ import (
 	"sync"
 	"testing"
 
-	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
-
-func requireError(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("expected error %v, actual %v", expected, actual)
-	}
-}
 
 // testStores starts object stores that accept one key pair.
 type testStores struct {
@@ -42,12 +36,7 @@ func newTestStores(t *testing.T) testStores {
 }
 
 func (s testStores) startStore() *url.URL {
-	keyPair, err := objstore.LoadOrCreateKeyPair(s.credentialsFile)
-	requireError(s.T, err, nil)
-	handler, err := objstore.Open(objstore.Config{DataDirectory: s.TempDir(), BucketName: "logs", KeyPair: keyPair})
-	requireError(s.T, err, nil)
-	server := httptest.NewServer(handler)
-	s.Cleanup(func() { server.Close(); handler.Close() })
+	server := objstoretest.StartServer(s.T, s.credentialsFile)
 	return &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
 }
 
@@ -62,7 +51,7 @@ func (s testStores) openOnNewPort(store *url.URL, path string) (*bucket.Client, 
 	}
 	// Tests close the server and expect refusals, so no other test may get its port.
 	listener, err := net.Listen("tcp", clustertest.FindFreeAddress(s.T))
-	requireError(s.T, err, nil)
+	require.NoError(s.T, err)
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: proxy}}
 	server.Start()
 	s.Cleanup(server.Close)
@@ -71,7 +60,7 @@ func (s testStores) openOnNewPort(store *url.URL, path string) (*bucket.Client, 
 
 func (s testStores) openBucket(path, endpoint string) *bucket.Client {
 	client, err := bucket.Open(bucket.Config{URL: bucket.FormatURL(path, endpoint), CredentialsFile: s.credentialsFile})
-	requireError(s.T, err, nil)
+	require.NoError(s.T, err)
 	return client
 }
 
@@ -82,15 +71,15 @@ func (s testStores) createBucket() *bucket.Client {
 func requireLoad(t *testing.T, store *bucket.Client) Identity {
 	t.Helper()
 	loaded, err := Load(t.Context(), store, "")
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	return loaded
 }
 
 func copyIdentity(t *testing.T, source, target bucket.Bucket) {
 	t.Helper()
 	data, _, err := source.Get(t.Context(), idKey, "")
-	requireError(t, err, nil)
-	requireError(t, target.Put(t.Context(), idKey, data), nil)
+	require.NoError(t, err)
+	require.NoError(t, target.Put(t.Context(), idKey, data))
 }
 
 func TestCopyIsRefusedAndOtherEndpointIsAccepted(t *testing.T) {
@@ -106,8 +95,8 @@ func TestCopyIsRefusedAndOtherEndpointIsAccepted(t *testing.T) {
 		for _, copied := range []*bucket.Client{copyInOtherStore, stores.openBucket("logs/drill", firstEndpoint.URL)} {
 			copyIdentity(t, original, copied)
 			_, err := Load(t.Context(), copied, "")
-			requireError(t, err, bucket.ErrUnsafe)
-			requireError(t, Rebind(t.Context(), copied, requireLoad(t, original).ID), nil)
+			require.ErrorIs(t, err, bucket.ErrUnsafe)
+			require.NoError(t, Rebind(t.Context(), copied, requireLoad(t, original).ID))
 			if requireLoad(t, copied).GetRPCName() == expected {
 				t.Error("the rebound copy can talk to the original")
 			}
@@ -162,8 +151,8 @@ func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
 		ctx := t.Context()
 		store := newTestStores(t).createBucket()
 		running := requireLoad(t, store)
-		requireError(t, running.Verify(ctx, store), nil)
-		requireError(t, errors.Join(store.Put(ctx, test.evidenceKey, nil), store.Delete(ctx, idKey)), nil)
+		require.NoError(t, running.Verify(ctx, store))
+		require.NoError(t, errors.Join(store.Put(ctx, test.evidenceKey, nil), store.Delete(ctx, idKey)))
 		diskClusterID := ""
 		if test.hasDisk {
 			diskClusterID = running.ID
@@ -175,11 +164,11 @@ func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
 			}
 		}
 		_, _, err := store.Get(ctx, idKey, "")
-		requireError(t, err, bucket.ErrNotFound)
+		require.ErrorIs(t, err, bucket.ErrNotFound)
 
-		requireError(t, Rebind(ctx, store, running.ID), nil)
+		require.NoError(t, Rebind(ctx, store, running.ID))
 		_, err = Load(ctx, store, running.ID)
-		requireError(t, err, nil)
+		require.NoError(t, err)
 	}
 }
 
@@ -189,7 +178,7 @@ func TestCorruptObjectIsReportedAsDamage(t *testing.T) {
 	store := newTestStores(t).createBucket()
 	running := requireLoad(t, store)
 	for _, content := range []string{"junk", "{}", `{"format":2}`, `{"format":2,"id":1}`, `{"format":4,"id":1}`} {
-		requireError(t, store.Put(ctx, idKey, []byte(content)), nil)
+		require.NoError(t, store.Put(ctx, idKey, []byte(content)))
 		// An object of a later release must not be deleted.
 		isCorrupt := !strings.Contains(content, `"format":4`)
 		_, loadErr := Load(ctx, store, running.ID)
@@ -206,7 +195,7 @@ func TestUnboundBucketAndItsCopyKeepTheIDButCannotTalk(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	stores := newTestStores(t)
 	original, copied := stores.createBucket(), stores.createBucket()
-	requireError(t, original.Put(t.Context(), idKey, []byte(`{"format":1,"id":"OLD"}`)), nil)
+	require.NoError(t, original.Put(t.Context(), idKey, []byte(`{"format":1,"id":"OLD"}`)))
 	copyIdentity(t, original, copied)
 	first, second := requireLoad(t, original), requireLoad(t, copied)
 	if first.ID != "OLD" || second.ID != "OLD" || first.GetRPCName() == second.GetRPCName() {
@@ -227,7 +216,7 @@ func TestStoredFormats(t *testing.T) {
 	location := bucket.Location{Path: "logs/team", Endpoints: []string{"https://store.example"}, StoreID: "1@2"}
 	bound, codec := storedID{ID: "ID", Binding: "0123456789abcdef", Locations: []bucket.Location{location}}, newIDDocument(nil).Codec
 	released, err := os.ReadFile("testdata/v2-id.json")
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	if actual, _, err := codec.Decode(released); err != nil || !reflect.DeepEqual(actual, bound) {
 		t.Errorf("format 2 was decoded as %+v with error %v, expected %+v", actual, err, bound)
 	}

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
 func (s testStores) openEndpoints(endpoints []string) *bucket.Client {
 	client, err := bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", endpoints...), CredentialsFile: s.credentialsFile})
-	requireError(s.T, err, nil)
+	require.NoError(s.T, err)
 	return client
 }
 
@@ -35,7 +36,7 @@ func TestCopyOfAnyOneEndpointIsRefused(t *testing.T) {
 		for index := range endpoints {
 			mixed := stores.openEndpoints(slices.Replace(slices.Clone(endpoints), index, index+1, copies[index]))
 			_, err := Load(t.Context(), mixed, "")
-			requireError(t, err, bucket.ErrUnsafe)
+			require.ErrorIs(t, err, bucket.ErrUnsafe)
 
 			// A restore would rewrite the original's objects on the other endpoint.
 			errRefused := errors.New("refused")
@@ -45,10 +46,10 @@ func TestCopyOfAnyOneEndpointIsRefused(t *testing.T) {
 				}
 				return errRefused
 			}, prepareNothing)
-			requireError(t, err, errRefused)
+			require.ErrorIs(t, err, errRefused)
 
 			// A starting node asks its peers for such a probe.
-			requireError(t, mixed.WithProbe(t.Context(), func(probeName string) {
+			require.ErrorIs(t, mixed.WithProbe(t.Context(), func(probeName string) {
 				if hasProbe, err := original.HasProbe(t.Context(), probeName); hasProbe || err != nil {
 					t.Errorf("with a copy of endpoint %d, HasProbe on the original returned %t, %v", index, hasProbe, err)
 				}
@@ -58,6 +59,6 @@ func TestCopyOfAnyOneEndpointIsRefused(t *testing.T) {
 		}
 		requireLoad(t, stores.openEndpoints(aliases))
 		_, err := Restore(t.Context(), stores.openEndpoints(copies), SalvageSource, requireCopy, prepareNothing)
-		requireError(t, err, nil)
+		require.NoError(t, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -30,12 +31,12 @@ func TestBucketIsNoCopyIfItsListedEndpointFails(t *testing.T) {
 	copied, _ := stores.openOnNewPort(stores.startStore(), "logs")
 	copyIdentity(t, original, copied)
 	_, err := Restore(t.Context(), copied, SalvageSource, requireCopy, prepareNothing)
-	requireError(t, err, nil)
+	require.NoError(t, err)
 
 	alias, _ := stores.openOnNewPort(store, "logs")
 	for range 2 {
 		_, err = Restore(t.Context(), alias, SalvageSource, requireCopy, prepareNothing)
-		requireError(t, err, errRefused)
+		require.ErrorIs(t, err, errRefused)
 		endpoint.Close()
 	}
 }
@@ -48,15 +49,15 @@ func TestUnfinishedRestoreStartsNoNodeAndIsContinued(t *testing.T) {
 	outerID, err := Restore(ctx, store, SalvageSource, func(bool) error { return nil }, func(restoring bucket.Bucket, _ string) (err error) {
 		_, err = Load(ctx, store, "")
 		for _, err := range []error{err, VerifyStored(ctx, store), Rebind(ctx, store, original.ID)} {
-			requireError(t, err, document.ErrDamaged)
+			require.ErrorIs(t, err, document.ErrDamaged)
 		}
 		innerID, err = Restore(ctx, store, SalvageSource, requireCopy, prepareNothing)
-		requireError(t, err, nil)
+		require.NoError(t, err)
 		_, err = restoring.PutIf(ctx, "ring/ring.json.gz", nil, "")
-		requireError(t, err, errRestoreFinished)
+		require.ErrorIs(t, err, errRestoreFinished)
 		return nil
 	})
-	requireError(t, err, nil)
+	require.NoError(t, err)
 	if actual := requireLoad(t, store).ID; actual != innerID || actual != outerID || actual == original.ID {
 		t.Errorf("cluster %s was restored as %s; expected the new ID that both commands returned, %s and %s", original.ID, actual, innerID, outerID)
 	}

@@ -13,19 +13,14 @@ import (
 	"testing/fstest"
 	"testing/iotest"
 
+	"ringlog/internal/require"
+
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 )
 
 const threeLines = "one\ntwo\nthree\n"
-
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func compress(format, text string) string {
 	var buffer bytes.Buffer
@@ -34,19 +29,19 @@ func compress(format, text string) string {
 	case "gzip":
 		writer = gzip.NewWriter(&buffer)
 	case "zstd":
-		writer = must(zstd.NewWriter(&buffer))
+		writer = require.Value(zstd.NewWriter(&buffer))
 	case "lz4":
 		writer = lz4.NewWriter(&buffer)
 	}
-	must(io.WriteString(writer, text))
-	must(0, writer.Close())
+	require.Value(io.WriteString(writer, text))
+	require.Value(0, writer.Close())
 	return buffer.String()
 }
 
 // formatLines returns each line followed by |, and then the error.
 func formatLines(input io.Reader, encodingName string) (string, error) {
 	var output strings.Builder
-	for line, err := range ReadLines(input, must(ParseEncoding(cmp.Or(encodingName, "utf-8")))) {
+	for line, err := range ReadLines(input, require.Value(ParseEncoding(cmp.Or(encodingName, "utf-8")))) {
 		if err != nil {
 			return output.String(), err
 		}
@@ -62,7 +57,7 @@ func TestInputIsReadAsItsTextOrRefused(t *testing.T) {
 	files := fstest.MapFS{"a.log": {Data: []byte(threeLines)}}
 	var tarArchive, zipArchive bytes.Buffer
 	tarWriter, zipWriter := tar.NewWriter(&tarArchive), zip.NewWriter(&zipArchive)
-	must(0, errors.Join(tarWriter.AddFS(files), tarWriter.Close(), zipWriter.AddFS(files), zipWriter.Close()))
+	require.Value(0, errors.Join(tarWriter.AddFS(files), tarWriter.Close(), zipWriter.AddFS(files), zipWriter.Close()))
 	zeros := func(count int) string { return strings.Repeat("\x00", count) }
 	for name, test := range map[string]struct{ input, encoding, expected, expectedError string }{
 		"empty":                         {},
@@ -125,8 +120,8 @@ func TestInputIsReadAsItsTextOrRefused(t *testing.T) {
 }
 
 func TestCompressedInputIsCompleteOrAnError(t *testing.T) {
-	for _, compressed := range []string{compress("gzip", threeLines), string(must(os.ReadFile("testdata/lines.xz"))), compress("zstd", threeLines),
-		compress("lz4", threeLines), string(must(os.ReadFile("testdata/lines.bz2")))} {
+	for _, compressed := range []string{compress("gzip", threeLines), string(require.Value(os.ReadFile("testdata/lines.xz"))), compress("zstd", threeLines),
+		compress("lz4", threeLines), string(require.Value(os.ReadFile("testdata/lines.bz2")))} {
 		for length := 10; length <= len(compressed); length++ {
 			actual, err := formatLines(strings.NewReader(compressed[:length]), "")
 			const expected = "one|two|three|"

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ringlog/internal/localcluster"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -64,7 +65,7 @@ func GetProgramPath(t *testing.T, name string) string {
 	if _, isSmokeTest := smokeTestNames.Load(topLevelName); !isSmokeTest {
 		slowtest.SkipIfShort(t)
 	}
-	requireNoError(t, buildPrograms())
+	require.NoError(t, buildPrograms())
 	return filepath.Join(binaryDirectory, name)
 }
 
@@ -76,14 +77,14 @@ func Start(t *testing.T, config localcluster.Config) *localcluster.Cluster {
 	config.ExternalBucket = createExternalBucket(t)
 	var err error
 	config.BasePort, err = FindFreeBasePort(config.NodeCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), StartTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		ReportLogsOnFailure(t, cluster)
-		requireNoError(t, cluster.Stop())
+		require.NoError(t, cluster.Stop())
 	})
 	return cluster
 }
@@ -94,12 +95,5 @@ func ReportLogsOnFailure(t *testing.T, cluster *localcluster.Cluster) {
 		for _, node := range cluster.Nodes {
 			t.Logf("log of %s:\n%s", node.ID, node.ReadLogTail(20))
 		}
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
+	"ringlog/internal/require"
 )
 
 // The environment variables that make Start use an external S3 server instead of `ringlog objstore`.
@@ -37,10 +38,10 @@ func createExternalBucket(t *testing.T) *localcluster.ExternalBucket {
 		return nil
 	}
 	keyPair, err := bucket.ReadKeyPair(credentialsFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(keyPair.AccessKeyID, keyPair.SecretAccessKey, "")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	name := "ringlog-test-" + strings.ToLower(rand.Text())
-	requireNoError(t, client.MakeBucket(t.Context(), name, minio.MakeBucketOptions{}))
+	require.NoError(t, client.MakeBucket(t.Context(), name, minio.MakeBucketOptions{}))
 	return &localcluster.ExternalBucket{URL: bucket.FormatURL(name, "http://"+address), CredentialsFile: credentialsFile}
 }

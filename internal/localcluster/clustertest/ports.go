@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ringlog/internal/localcluster"
+	"ringlog/internal/require"
 )
 
 // The searched ports lie below the ephemeral ports, so that no outgoing connection takes one while a process is down.
@@ -54,7 +55,7 @@ func reservePorts(firstPort, portCount int) error {
 func FindFreeAddress(t *testing.T) string {
 	t.Helper()
 	port, err := FindFreeBasePort(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return formatAddress(port)
 }
 

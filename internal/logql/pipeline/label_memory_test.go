@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func newJSONProcessor(t *testing.T) *Processor {
 	p, err := Compile(parseLogQuery(t, `| json`))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	processor := p.NewProcessor()
 	processor.SetStream(model.AppendStreamKey(nil, model.LabelsFromMap(map[string]string{"app": "x"})))
 	return processor

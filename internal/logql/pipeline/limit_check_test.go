@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -25,9 +26,9 @@ func TestErrorFilterRebuildsNoLongLineFarBelowTheLabelLimit(t *testing.T) {
 		`| json | __error__=""`: 30, `| json | id="7" | __error__=""`: 1, `| json | __error__="" | id="7"`: 1, `| json | __error__!=""`: 0,
 	} {
 		p, err := CompileSampling(parseLogQuery(t, stages), Sampling{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		sampler, sampleCount := NewSampler(p, resolveAsText), 0
-		requireNoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(rows *block.Rows) error {
+		require.NoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(rows *block.Rows) error {
 			_, err := sampler.SampleRows(rows)
 			sampleCount += len(rows.ListRows(nil))
 			return err
@@ -51,7 +52,7 @@ func TestErrorFilterExtractsAllLabelsOnlyIfTheyCanChangeTheResult(t *testing.T) 
 		{oversizedLine, `| json | __error__="" | id="1"`, false, true},
 	} {
 		p, err := Compile(parseLogQuery(t, test.stages))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		processor := p.NewProcessor()
 		processor.SetStream(model.AppendStreamKey(nil, model.LabelsFromMap(map[string]string{"app": "x"})))
 		isKept := processor.Matches(&model.Entry{Line: []byte(test.line)})
@@ -67,7 +68,7 @@ func TestColumnsSeeTheLabelLimitOfASharedShape(t *testing.T) {
 	scan := storeLines(t, 20, func(index int) string { return formatWideLine(index, 1000, 9000) })
 	for stages, expected := range map[string]int{`| json | __error__=""`: 0, `| json | __error__!=""`: 20, `| json | __error__!="" | id="2"`: 1} {
 		p, err := Compile(parseLogQuery(t, stages))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := evaluateRows(p, scan); actual == nil || len(actual) != expected {
 			t.Errorf("%s keeps the rows %v; expected %d", stages, actual, expected)
 		}

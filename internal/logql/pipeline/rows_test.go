@@ -14,18 +14,12 @@ import (
 	"ringlog/internal/logql/internal/blocktest"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func parseLogQuery(t testing.TB, stages string) *syntax.LogQuery {
 	tree, err := syntax.Parse(`{app="x"} ` + stages)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return tree.(*syntax.LogQuery)
 }
 
@@ -270,9 +264,9 @@ func TestOrdinaryLinesAreNotRebuilt(t *testing.T) {
 	} {
 		scan := storeLines(t, 1000, func(index int) string { return fmt.Sprintf(test.format, index, 200+index%4*100) })
 		p, err := CompileSampling(parseLogQuery(t, test.stages), Sampling{Unwrap: &syntax.Unwrap{Name: "size"}, Grouping: syntax.Grouping{Names: []string{"user"}}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		sampler, sampleCount := NewSampler(p, resolveAsText), 0
-		requireNoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(rows *block.Rows) error {
+		require.NoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(rows *block.Rows) error {
 			_, err := sampler.SampleRows(rows)
 			sampleCount += len(rows.ListRows(nil))
 			return err
@@ -288,7 +282,7 @@ func TestCheckpointInterruptsOneLine(t *testing.T) {
 	scan := storeLines(t, 1, func(int) string { return strings.Repeat(strings.Repeat("a", 999)+" ", 1000) })
 	for _, stages := range []string{"|~ `\\w{1000}`", "| regexp `(?P<a>\\w{1000})` | a!=``", "| pattern `<a>` | a=~`.*\\w{1000}.*`"} {
 		p, err := Compile(parseLogQuery(t, stages))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		processor := p.NewProcessor()
 		processor.SetCheckpoint(func() error { return errCanceled })
 		if err := scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), processor.FilterRows); !errors.Is(err, errCanceled) {
@@ -302,9 +296,9 @@ func TestSearchForAParsedIDVisitsOnlyBlocksThatMayHaveIt(t *testing.T) {
 	scan := storeLines(t, 1000, func(index int) string { return fmt.Sprintf(`{"id":%q,"parent":%q}`, getID(index), getID(1000+index)) })
 	for index, expected := range map[int]int{7: 1, 1007: 0, 2007: 0} {
 		p, err := Compile(parseLogQuery(t, fmt.Sprintf("| json | id=%q", getID(index))))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		visitCount := 0
-		requireNoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(*block.Rows) error { visitCount++; return nil }))
+		require.NoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(*block.Rows) error { visitCount++; return nil }))
 		if visitCount != expected {
 			t.Errorf("the search for ID %d visits %d blocks; expected %d", index, visitCount, expected)
 		}

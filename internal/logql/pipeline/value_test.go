@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/logql/internal/blocktest"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 // storedLines holds lines as entries, in a block of a flush, and in a block of a compaction.
@@ -34,7 +35,7 @@ func storeInEachForm(t *testing.T, lines []string) (stored storedLines) {
 func (s storedLines) sampleLines(t *testing.T, stages string, sampling Sampling) map[int64]string {
 	t.Helper()
 	p, err := CompileSampling(parseLogQuery(t, stages), sampling)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := evaluateEntries(p, []model.Run{s.run})
 	for form, scan := range s.scans {
 		if actual := evaluateRows(p, scan); !maps.Equal(expected, actual) {

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/bucket/identity"
@@ -37,10 +37,7 @@ func startBucket(t *testing.T) *servedBucket {
 	}
 	b := &servedBucket{t: t, credentialsFile: filepath.Join(t.TempDir(), "credentials")}
 	b.remainingWrites.Store(math.MaxInt64)
-	keyPair, err := objstore.LoadOrCreateKeyPair(b.credentialsFile)
-	requireErrorIs(t, err, nil)
-	handler, err := objstore.Open(objstore.Config{DataDirectory: t.TempDir(), BucketName: "logs", KeyPair: keyPair})
-	requireErrorIs(t, err, nil)
+	handler := objstoretest.NewHandler(t, b.credentialsFile)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodGet {
 			if b.remainingWrites.Add(-1) < 0 {
@@ -55,7 +52,7 @@ func startBucket(t *testing.T) *servedBucket {
 		}
 		handler.ServeHTTP(writer, request)
 	}))
-	t.Cleanup(func() { server.Close(); handler.Close() })
+	t.Cleanup(server.Close)
 	b.endpoint = server.URL
 	b.Client = b.openPath("logs")
 	return b
