@@ -1,18 +1,21 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/query/tail"
 )
 
 // An earlier release has stored line 1 as info, and this one detects error in its resends. The history forgets it between them.
 func TestI1FollowerPassesAResendWithAnotherLevelOnce(t *testing.T) {
 	const otherLineCount = 20
-	for _, filter := range []string{"info", "error", "info|error"} {
+	for filter, expectedCount := range map[string]int{"info": 1, "error": 0, "info|error": 1} {
 		for phase, advance := range []func(*followTest){func(*followTest) {}, func(f *followTest) { f.flushAll(0) }, (*followTest).publishAndCompact} {
 			t.Run(fmt.Sprintf("%s, phase %d", filter, phase), func(t *testing.T) {
 				t.Parallel()
@@ -35,10 +38,56 @@ func TestI1FollowerPassesAResendWithAnotherLevelOnce(t *testing.T) {
 					pushAndRead(level, 1, batchSize)
 					pushAndRead(level, otherLineCount*batchSize, otherLineCount)
 				}
-				if copies := slices.DeleteFunc(slices.Clone(sent), func(line string) bool { return line != "1" }); len(copies) != 1 {
-					t.Errorf("expected line 1 once, actual lines %q", sent)
+				if copies := slices.DeleteFunc(slices.Clone(sent), func(line string) bool { return line != "1" }); len(copies) != expectedCount {
+					t.Errorf("expected %d copies of line 1, actual lines %q", expectedCount, sent)
 				}
 			})
+		}
+	}
+}
+
+// An earlier release has stored line 1 as info before the Follower began. This one detects error in its resend, and in the new line 2.
+func TestI1FollowerPassesAResendWithItsFirstLevel(t *testing.T) {
+	for filter, expected := range map[string][]string{
+		"": {"1 info", "2 error"}, `| detected_level=~"info|error"`: {"1 info", "2 error"}, `| detected_level="error"`: {"2 error"},
+	} {
+		for phase, advance := range []func(*followTest){func(*followTest) {}, func(f *followTest) { f.flushAll(0) }, (*followTest).publishAndCompact} {
+			for path, selectPath := range []func(*followTest){func(*followTest) {}, func(f *followTest) { f.flushAll(0) }, (*followTest).resumeFollower} {
+				t.Run(fmt.Sprintf("%s, phase %d, path %d", filter, phase, path), func(t *testing.T) {
+					t.Parallel()
+					f := newFollowTest(t)
+					pushLines := func(partition int, level model.Level, count int64) {
+						run, arrival := model.Run{Key: newKey("app", "resent")}, f.arrival+f.getArrivalOffset()
+						for number := int64(1); number <= count; number++ {
+							run.Entries = append(run.Entries, model.Entry{Timestamp: testStart + number, Line: fmt.Append(nil, number), Arrival: arrival, Level: level})
+						}
+						f.pushRuns(partition, run)
+					}
+					pushLines(0, model.LevelInfo, 1)
+					advance(f)
+					f.clock.advance(time.Hour)
+					f.request = newLogRequest(`{app="resent"}`+filter, logs.Backward, 1)
+					f.request.TimeRange.Min = testStart + 3 // The backlog is empty.
+					f.openFollower()
+					f.requireLines()
+					pushLines(1, model.LevelError, 2)
+					selectPath(f)
+					var actual []string
+					visit := func(batch tail.Batch) error {
+						for _, entry := range batch.Entries {
+							actual = append(actual, fmt.Sprintf("%s %s", entry.Line, entry.Level))
+						}
+						if len(batch.Undecided) > 0 {
+							t.Errorf("expected no undecided entry, actual %d", len(batch.Undecided))
+						}
+						return nil
+					}
+					err := errors.Join(f.follower.ReadRecords(t.Context(), visit), f.follower.ReadObjects(t.Context(), visit))
+					if err != nil || !slices.Equal(expected, actual) {
+						t.Errorf("expected %q, actual %q and error %v", expected, actual, err)
+					}
+				})
+			}
 		}
 	}
 }

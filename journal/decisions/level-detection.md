@@ -59,7 +59,11 @@ No line is lost: a filter on the first level selects the first copy, which the t
 
 The resend's record does not show the first level; only the store does. Finding it would take the check above for each line of each tail, and a
 search, possibly of the bucket, for each page with a line that the old rules misjudge. That would last forever, and make those tails wait
-for a slow bucket, to replace a better level by a worse one. It was not built.
+for a slow bucket, to replace a better level by a worse one. It was not built at first.
+
+It is now, since a tail and a query must agree. The tail looks up the first copies of the new lines that the check selects, by timestamp and identity,
+and takes their level; a filter on the level is evaluated on the first copy. Lines of the last 20 minutes need no bucket. If the lookup fails, they are
+reported as dropped. A tail that filters by the first level does not see the resend: that entry was stored before the tail, or is sent from its first copy.
 
 ## Colons
 

@@ -56,6 +56,40 @@ func (l *logQuery) excludeResentLevels(ctx context.Context, found []*candidate) 
 	return len(excluded) > 0, nil
 }
 
+// FindEarlierLevels is for a live tail, which reads single copies. By HashIdentity, it returns the earliest copy of each of entries
+// whose level differs from that copy's. The value is nil if request's query rejects that copy.
+func (s *Service) FindEarlierLevels(ctx context.Context, request Request, entries []StoredEntry) (map[uint64]*model.Entry, error) {
+	firstCopies, err := s.FindFirstCopies(ctx, request, entries)
+	if err != nil {
+		return nil, err
+	}
+	resends := indexByIdentity(entries)
+	firstCopies = slices.DeleteFunc(firstCopies, func(first StoredEntry) bool {
+		resend := resends[first.HashIdentity()]
+		return first.Level == resend.Level || first.Arrival > resend.Arrival
+	})
+	earlier := indexByIdentity(firstCopies)
+	if len(earlier) == 0 || !request.Query.Log.FiltersByLevel() {
+		return earlier, nil
+	}
+	keptCopies, err := s.lookUpCopies(ctx, request, firstCopies, false)
+	kept := indexByIdentity(keptCopies)
+	for identity, first := range earlier {
+		if kept[identity] == nil || kept[identity].Level != first.Level {
+			earlier[identity] = nil
+		}
+	}
+	return earlier, err
+}
+
+func indexByIdentity(entries []StoredEntry) map[uint64]*model.Entry {
+	byIdentity := make(map[uint64]*model.Entry, len(entries))
+	for _, entry := range entries {
+		byIdentity[entry.HashIdentity()] = entry.Entry
+	}
+	return byIdentity
+}
+
 // selectChangedLevels overwrites entries.
 func (l *logQuery) selectChangedLevels(ctx context.Context, entries []*candidate) ([]*candidate, error) {
 	if len(entries) == 0 {

@@ -125,6 +125,12 @@ func (s *Service) FindStored(ctx context.Context, request Request) ([]StoredEntr
 // FindFirstCopies returns, for each of entries, which request's query keeps, its stored copy with the earliest Arrival.
 // The last arrival of that is the latest of all copies.
 func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries []StoredEntry) ([]StoredEntry, error) {
+	// Copies can differ in their level, and a merge keeps that of the first.
+	return s.lookUpCopies(ctx, request, entries, true)
+}
+
+// lookUpCopies is FindFirstCopies. Unless ignoresLevel is set, it considers only the copies whose level the query keeps.
+func (s *Service) lookUpCopies(ctx context.Context, request Request, entries []StoredEntry, ignoresLevel bool) ([]StoredEntry, error) {
 	request.TimeRange = model.EmptyTimeRange
 	timestamps := make([]int64, len(entries))
 	for index, entry := range entries {
@@ -138,12 +144,11 @@ func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries 
 	}
 	var found []*candidate
 	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery) (err error) {
-		if running.unfiltered != nil {
-			// Copies can differ in their level, and a merge keeps that of the first.
+		if ignoresLevel && running.unfiltered != nil {
 			running.canonical = *running.unfiltered
 		}
 		if running.tracker, err = running.query.TrackTailSources(ctx, running.scope, mayHaveCopy); err == nil {
-			found, err = running.findFirstCopies(ctx, running.scope, listIdentities(entries))
+			found, err = running.findFirstCopies(ctx, running.scope, listIdentities(entries), timestamps...)
 		}
 		return err
 	})

@@ -59,10 +59,11 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 }
 
 // findFirstCopies returns the earliest copy of each entry of bounds with one of the sorted identities, in forward order.
-func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, identities []uint64) ([]*candidate, error) {
+// timestamps is as in scanParameters.
+func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, identities []uint64, timestamps ...int64) ([]*candidate, error) {
 	// The limit leaves room for other entries with the same hashes.
 	collected, err := l.newSearch(scanParameters{
-		Query: l.canonical, Cell: bounds, Direction: Forward, Limit: 2 * len(identities), Identities: identities,
+		Query: l.canonical, Cell: bounds, Direction: Forward, Limit: 2 * len(identities), Identities: identities, Timestamps: timestamps,
 	}).collectFirst(ctx)
 	if err != nil {
 		return nil, err

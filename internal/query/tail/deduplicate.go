@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -58,7 +59,7 @@ func (f *Follower) visitPage(ctx context.Context, page *logs.ArrivalPage, source
 	entries, parts := filter.groupEntries(page, readID)
 	undecided := filter.decideFromMemory(entries, f.getProgress().completeArrival)
 	// A replay can wait for the store. Otherwise the entries stay undecided, so that they do not delay current ones.
-	if err := f.decideFromStore(ctx, undecided); err != nil && (source != nil || ctx.Err() != nil) {
+	if err := cmp.Or(f.decideFromStore(ctx, undecided), f.applyFirstLevels(ctx, entries)); err != nil && (source != nil || ctx.Err() != nil) {
 		return err
 	}
 

@@ -21,11 +21,7 @@ type copyLookup struct {
 func (f *Follower) decideFromStore(ctx context.Context, entries []*pageEntry) error {
 	lookup := copyLookup{f, map[model.TimeRange][]loggedPush{}, map[int64][]uint64{}}
 	for chunk := range slices.Chunk(entries, logs.MaxLimit) {
-		copies := make([]logs.StoredEntry, len(chunk))
-		for index, entry := range chunk {
-			copies[index] = entry.StoredEntry
-		}
-		stored, err := f.querier.Logs.FindFirstCopies(ctx, f.request, copies)
+		stored, err := f.querier.Logs.FindFirstCopies(ctx, f.request, listStoredEntries(chunk))
 		if err != nil {
 			return err
 		}
