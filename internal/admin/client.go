@@ -218,14 +218,14 @@ func (c *Client) GetTenant(ctx context.Context, id string) (Tenant, error) {
 
 // SetLimits overrides limits of a tenant. A change that shortens its retention needs isConfirmed.
 func (c *Client) SetLimits(ctx context.Context, id string, changes tenant.Overrides, isConfirmed bool) (Tenant, error) {
-	return fetchJSON[Tenant](ctx, c, http.MethodPatch, "/tenants/"+url.PathEscape(id), encodeConfirmation(isConfirmed), changes)
+	return changeSettings[Tenant](ctx, c, http.MethodPatch, "/tenants/"+url.PathEscape(id), encodeConfirmation(isConfirmed), changes)
 }
 
 // UnsetLimits removes the overrides named by keys, or all if there is no key. isConfirmed is as in SetLimits.
 func (c *Client) UnsetLimits(ctx context.Context, id string, keys []string, isConfirmed bool) (Tenant, error) {
 	parameters := encodeConfirmation(isConfirmed)
 	parameters["key"] = keys
-	return fetchJSON[Tenant](ctx, c, http.MethodDelete, "/tenants/"+url.PathEscape(id), parameters, nil)
+	return changeSettings[Tenant](ctx, c, http.MethodDelete, "/tenants/"+url.PathEscape(id), parameters, nil)
 }
 
 // CreateTokens is tenant.Registry.CreateTokens.

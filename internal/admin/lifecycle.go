@@ -54,7 +54,7 @@ func (c *Client) ChangeLifecycle(ctx context.Context, tenantID, action string, i
 	if isConfirmed {
 		parameters = encodeConfirmation(true)
 	}
-	return fetchJSON[Lifecycle](ctx, c, http.MethodPost, "/tenants/"+url.PathEscape(tenantID)+"/"+action, parameters, nil)
+	return changeSettings[Lifecycle](ctx, c, http.MethodPost, "/tenants/"+url.PathEscape(tenantID)+"/"+action, parameters, nil)
 }
 
 // WaitForErasure returns when every delete request of tenantID is processed.

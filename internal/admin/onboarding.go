@@ -34,7 +34,7 @@ type yamlBody []byte
 func (c *Client) ApplyTenantFile(ctx context.Context, content []byte, isConfirmed, isDryRun bool) (ApplyResult, error) {
 	parameters := encodeConfirmation(isConfirmed)
 	parameters.Set(DryRunParameter, strconv.FormatBool(isDryRun))
-	return fetchJSON[ApplyResult](ctx, c, http.MethodPost, "/tenants", parameters, yamlBody(content))
+	return changeSettings[ApplyResult](ctx, c, http.MethodPost, "/tenants", parameters, yamlBody(content))
 }
 
 // PrintApplyResult prints the counts of result, and the keys that have no effect.

@@ -22,7 +22,7 @@ func (s *server) registerLifecycleRoutes() {
 
 // newLifecycleHandler returns a handler that applies change to the tenant in the request's path, and responds with its lifecycle.
 func (s *server) newLifecycleHandler(change func(request *http.Request, tenantID string) error) handler {
-	return func(writer http.ResponseWriter, request *http.Request) error {
+	return s.withBaseVersion(func(writer http.ResponseWriter, request *http.Request) error {
 		id := request.PathValue("id")
 		if err := s.Clock.WaitUntilTrusted(request.Context()); err != nil {
 			return err
@@ -36,7 +36,7 @@ func (s *server) newLifecycleHandler(change func(request *http.Request, tenantID
 			return err
 		}
 		return writeLifecycle(writer, request, lifecycle)
-	}
+	})
 }
 
 // serveLifecycle lets an operator follow a deletion, for which the tenant may have no token.

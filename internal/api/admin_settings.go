@@ -2,9 +2,40 @@ package api
 
 import (
 	"net/http"
+	"strconv"
 
+	"ringlog/internal/admin"
+	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 )
+
+// withBaseVersion adapts a handler that changes the settings, so that it undoes no change that follows the client's request.
+func (s *server) withBaseVersion(serve handler) handler {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if text := request.Header.Get(admin.BaseVersionHeader); text != "" {
+			version, err := strconv.ParseUint(text, 10, 64)
+			if err != nil {
+				return status.Errorf(status.InvalidArgument, "%s is %.100q; it must be a result of GET /admin/settings/version", admin.BaseVersionHeader, text)
+			}
+			return serve(writer, request.WithContext(tenant.WithBaseVersion(request.Context(), version)))
+		}
+		if err := s.Access.EnsureCurrentSettings(request.Context()); err != nil {
+			return err
+		}
+		err := serve(writer, request.WithContext(tenant.WithBaseVersion(request.Context(), s.Tenants.GetVersion())))
+		if err != nil && status.GetCode(err) == status.PreconditionFailed {
+			return status.Errorf(status.Conflict, "%w", err) // The client has sent no precondition.
+		}
+		return err
+	}
+}
+
+func (s *server) serveSettingsVersion(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.Tenants.Refresh(request.Context()); err != nil {
+		return err
+	}
+	return writeJSON(writer, request, admin.SettingsVersion{Version: s.Tenants.GetVersion()})
+}
 
 // announceChange responds with 204 once a committed change of the settings applies to the requests of every node.
 func (s *server) announceChange(writer http.ResponseWriter, request *http.Request) error {

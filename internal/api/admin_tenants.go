@@ -99,13 +99,13 @@ func (s *server) serveOverridesUpdate(writer http.ResponseWriter, request *http.
 }
 
 func (s *server) serveOverridesDeletion(writer http.ResponseWriter, request *http.Request) error {
-	id := request.PathValue("id")
+	id, keys := request.PathValue("id"), request.URL.Query()["key"]
 	if err := s.Tenants.UpdateOverrides(request.Context(), id, isConfirmed(request), func(current tenant.Overrides) (tenant.Overrides, error) {
-		if keys := request.URL.Query()["key"]; len(keys) > 0 {
+		if len(keys) > 0 {
 			return current.Unset(keys)
 		}
 		return tenant.Overrides{}, nil
-	}); err != nil {
+	}, keys...); err != nil {
 		return err
 	}
 	if err := s.ConfirmSettings(request.Context()); err != nil {

@@ -78,6 +78,12 @@ func (p *parameters) getDeletion() model.Deletion {
 }
 
 func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+	return s.withBaseVersion(func(writer http.ResponseWriter, request *http.Request) error {
+		return s.addDeleteRequest(writer, request, tenantID)
+	})(writer, request)
+}
+
+func (s *server) addDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
 	parameters := s.parseParameters(writer, request)
 	deletion := parameters.getDeletion()
 	if parameters.err != nil {

@@ -19,6 +19,7 @@ const (
 	PermissionDenied     Code = http.StatusForbidden
 	NotFound             Code = http.StatusNotFound
 	Conflict             Code = http.StatusConflict
+	PreconditionFailed   Code = http.StatusPreconditionFailed
 	TooLarge             Code = http.StatusRequestEntityTooLarge
 	UnsupportedMediaType Code = http.StatusUnsupportedMediaType
 	RateLimited          Code = http.StatusTooManyRequests

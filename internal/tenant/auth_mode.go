@@ -50,6 +50,9 @@ func (r *Registry) SetAuthMode(ctx context.Context, mode AuthMode, isConfirmed b
 		return err
 	}
 	return r.update(ctx, func(t *transaction) error {
+		if err := t.admitRootChange(ctx, &t.root.Value.AuthModeVersion, "the authentication mode", t.root.Value.AuthMode != mode); err != nil {
+			return err
+		}
 		switch {
 		case isConfirmed || t.root.Value.AuthMode == mode:
 			t.root.Value.AuthMode = mode

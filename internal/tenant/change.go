@@ -23,8 +23,8 @@ type change struct {
 	// ConfirmedTime is the argument of recordShortening.
 	ConfirmedTime time.Time     `json:"confirmed_time,omitzero"`
 	Tokens        []storedToken `json:"tokens,omitempty"`
-	// ForwardingEpoch is the sender's root.ForwardingEpoch, or nil if the change was not forwarded.
-	ForwardingEpoch *uint64 `json:"forwarding_epoch,omitempty"`
+	// BaseVersion is explained in change_order.go. New tokens ignore it, since only a client that still waits gets their credentials.
+	BaseVersion uint64 `json:"base_version"`
 }
 
 func (c *change) setsRetention() bool {
@@ -44,8 +44,11 @@ func (c *registryContent) isNewTenant(tenant string) bool {
 
 // applyChange is idempotent. After an error, t is unchanged.
 func (t *transaction) applyChange(c *change) error {
-	if c.ForwardingEpoch != nil && *c.ForwardingEpoch < t.root.Value.ForwardingEpoch {
-		return status.Errorf(status.Unavailable, "the change has the forwarding epoch %d, and the settings %d", *c.ForwardingEpoch, t.root.Value.ForwardingEpoch)
+	for tenant, overrides := range c.Overrides {
+		previous := t.getOverrides(tenant)
+		if err := t.checkUnchangedSince(c.BaseVersion, tenant, previous.listDifferentKeys(previous.Merge(overrides))...); err != nil {
+			return err
+		}
 	}
 	if len(c.Overrides) > 0 {
 		// The nested transaction copies the pages that it edits, so t stays intact for the comparison and after a refusal.
@@ -71,6 +74,7 @@ func (t *transaction) applyChange(c *change) error {
 func (t *transaction) mergeOverrides(c *change) (protectedTenants []string) {
 	before := t.registryContent
 	for tenant, overrides := range c.Overrides {
+		t.recordChange(tenant, overrides.listDifferentKeys(Overrides{})...)
 		previous, exists := before.pages[getPageIndex(tenant)].Overrides[tenant]
 		if exists && previous.Merge(overrides) == previous {
 			continue

@@ -11,10 +11,7 @@ import (
 
 // All changes replace one root, so concurrent writers only make each other retry. A Committer therefore forwards new tokens and
 // overrides to one node, which commits them in groups. That node is no leader: any node may commit at any time, and does so if
-// its call fails.
-//
-// The called node may only be paused, and could then apply its copy after a later change of the same tenant. So the sender first
-// raises root.ForwardingEpoch above the epoch in that copy, which no commit accepts afterwards. No clock is involved.
+// its call fails. The base version (change_order.go) keeps a late copy of the change from undoing a later one.
 
 // A forwarded change may take baseForwardingTimeout, and forwardingTimeoutPerItem for each of its tenants and tokens.
 const (
@@ -72,7 +69,7 @@ func (c *Committer) CheckOverrides(ctx context.Context, sections Sections, isCon
 }
 
 func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConfirmed bool) (*change, error) {
-	prepared := &change{Overrides: make(map[string]Overrides, len(sections)), IsConfirmed: isConfirmed}
+	prepared := &change{Overrides: make(map[string]Overrides, len(sections)), IsConfirmed: isConfirmed, BaseVersion: getBaseVersion(ctx)}
 	if isConfirmed {
 		prepared.ConfirmedTime = c.config.Registry.readShorteningTime(ctx)
 	}
@@ -83,9 +80,7 @@ func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConf
 }
 
 func (c *Committer) submitChange(ctx context.Context, submitted *change) error {
-	forwarded := *submitted
-	forwarded.ForwardingEpoch = new(c.config.Registry.content.Load().root.Value.ForwardingEpoch)
-	request, err := json.Marshal(forwarded)
+	request, err := json.Marshal(submitted)
 	if err != nil {
 		return err
 	}
@@ -95,12 +90,8 @@ func (c *Committer) submitChange(ctx context.Context, submitted *change) error {
 	switch response, err := c.config.Forward(callCtx, request); {
 	case err == nil && len(response) > 0:
 		return status.Errorf(status.Unavailable, "%s", response)
-	case err == nil || status.GetCode(err) == status.Conflict:
+	case err == nil || status.GetCode(err) == status.Conflict || status.GetCode(err) == status.PreconditionFailed:
 		return err
-	case !errors.Is(err, ErrNotForwarded):
-		if err := c.config.Registry.fenceForwardedChanges(ctx, *forwarded.ForwardingEpoch); err != nil {
-			return err
-		}
 	}
 	if err := c.commitChange(ctx, submitted); err != nil {
 		return err
@@ -136,18 +127,4 @@ func (c *Committer) confirmChange(ctx context.Context, committed *change) error 
 		return nil
 	}
 	return c.config.ConfirmChanges(ctx)
-}
-
-// fenceForwardedChanges returns nil once no change that was forwarded with epoch can commit. It ignores the end of ctx,
-// because the called node may get the change long before its cancellation.
-func (r *Registry) fenceForwardedChanges(ctx context.Context, epoch uint64) error {
-	if r.content.Load().root.Value.ForwardingEpoch > epoch {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
-	defer cancel()
-	return r.update(ctx, func(t *transaction) error {
-		t.root.Value.ForwardingEpoch = max(t.root.Value.ForwardingEpoch, epoch+1)
-		return nil
-	})
 }

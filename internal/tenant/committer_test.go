@@ -87,43 +87,6 @@ func TestConcurrentChangesShareCommitsAndKeepTheirOwnResults(t *testing.T) {
 	})
 }
 
-func TestLateForwardedChangeCannotUndoALaterOne(t *testing.T) {
-	objects := buckettest.NewMemory()
-	owner, ownerStore := newTestCommitter(t, objects)
-	sender, _ := newTestCommitter(t, objects)
-	var delayedRequests [][]byte
-	sender.config.Forward = func(_ context.Context, request []byte) ([]byte, error) {
-		delayedRequests = append(delayedRequests, request)
-		return nil, context.DeadlineExceeded
-	}
-	for _, retention := range []Duration{day, 2 * day, 90 * day} {
-		requireNoError(t, sender.MergeOverrides(t.Context(), Sections{"acme": {Retention: retention}}, true))
-	}
-	for _, request := range delayedRequests[:2] {
-		_, err := owner.HandleForwardedChange(t.Context(), request)
-		requireError(t, err, status.Unavailable, "forwarding epoch")
-	}
-	checkEqual(t, 90*day, ownerStore.GetOverrides("acme").Retention)
-}
-
-func TestCanceledForwardedChangeCannotUndoALaterOne(t *testing.T) {
-	objects := buckettest.NewMemory()
-	owner, ownerStore := newTestCommitter(t, objects)
-	sender, _ := newTestCommitter(t, objects)
-	ctx, cancel := context.WithCancel(t.Context())
-	var delayedRequest []byte
-	sender.config.Forward = func(_ context.Context, request []byte) ([]byte, error) {
-		delayedRequest = request
-		cancel()
-		return nil, context.Canceled
-	}
-	checkEqual(t, true, errors.Is(sender.MergeOverrides(ctx, Sections{"acme": {Retention: day}}, true), context.Canceled))
-	requireNoError(t, owner.MergeOverrides(t.Context(), Sections{"acme": {Retention: 90 * day}}, false))
-	_, err := owner.HandleForwardedChange(t.Context(), delayedRequest)
-	checkEqual(t, 90*day, ownerStore.GetOverrides("acme").Retention)
-	requireError(t, err, status.Unavailable, "forwarding epoch")
-}
-
 func TestChangeOfOverridesFailsWithoutItsConfirmation(t *testing.T) {
 	objects := buckettest.NewMemory()
 	owner, _ := newTestCommitter(t, objects)

@@ -105,7 +105,7 @@ func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion mo
 			return err
 		}
 		t.setLifecycle(tenant, current)
-		return nil
+		return t.checkUnchangedSince(getBaseVersion(ctx), tenant, cancellationSetting)
 	})
 	return id, err
 }
@@ -157,6 +157,7 @@ func (r *Registry) CancelDeleteRequest(ctx context.Context, tenant, id string, n
 				id, requests[index].CancelableUntil.Format(time.RFC3339))
 		}
 		mayHaveApplied = true
+		t.recordChange(tenant, cancellationSetting)
 		t.setLifecycle(tenant, Lifecycle{current.State, slices.Delete(slices.Clone(requests), index, index+1)})
 		return nil
 	})

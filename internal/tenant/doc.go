@@ -7,8 +7,8 @@
 //  2. Replace the root by conditional PUT, which commits the change. After a conflict, start again from the new root.
 //  3. Raise root_version. Delete the pages that the root does not name, except those of a later version.
 //
-// Nodes forward new tokens and overrides to one node, which commits them in groups. A sender whose call fails raises
-// the root's forwarding_epoch, which invalidates the forwarded copy, and commits the change itself.
+// Nodes forward new tokens and overrides to one node, which commits them in groups. A sender whose call fails commits
+// the change itself. change_order.go keeps a late copy from undoing a later change.
 //
 // # Reading
 //

@@ -44,8 +44,9 @@ type root struct {
 	Suspension suspension `json:"retention_suspended,omitzero"`
 	// HasUnconfirmedTokens is explained in token_confirmation.go.
 	HasUnconfirmedTokens bool `json:"tokens_unconfirmed,omitzero"`
-	// ForwardingEpoch is explained in committer.go.
-	ForwardingEpoch uint64 `json:"forwarding_epoch,omitzero"`
+	// AuthModeVersion and RetentionsVersion are those of the last SetAuthMode and ApplyRetentions. See change_order.go.
+	AuthModeVersion   uint64 `json:"auth_mode_version,omitzero"`
+	RetentionsVersion uint64 `json:"retentions_version,omitzero"`
 	// ErasedVersion is the result of GetErasedVersion.
 	ErasedVersion uint64 `json:"erased_version,omitzero"`
 	// ExpiryHold is explained in expired.go. MinExpiryVersion is expiredEntries.MinVersion for all tenants.
@@ -76,6 +77,7 @@ type page struct {
 	Retentions retentionTable            `json:"retentions,omitempty"`
 	// ProposedRetentions holds the tenants that a file names, but Retentions does not yet.
 	ProposedRetentions map[string]proposal `json:"proposed_retentions,omitempty"`
+	Changes            changeHistory       `json:"changes,omitzero"`
 	// encoded is the stored object of a large page, and otherwise empty. See page_encoding.go.
 	encoded string
 }

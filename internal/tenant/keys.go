@@ -12,12 +12,31 @@ import (
 	"ringlog/internal/status"
 )
 
+// overrideKeys holds the key in the configuration file of each field of Overrides, in their order.
+var overrideKeys = func() (keys []string) {
+	for field := range reflect.TypeFor[Overrides]().Fields() {
+		key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+		keys = append(keys, key)
+	}
+	return keys
+}()
+
+// listDifferentKeys returns the keys whose values differ between o and other.
+func (o Overrides) listDifferentKeys(other Overrides) (keys []string) {
+	values, otherValues := reflect.ValueOf(o), reflect.ValueOf(other)
+	for index, key := range overrideKeys {
+		if !values.Field(index).Equal(otherValues.Field(index)) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // getFields returns the fields of o by their keys in the configuration file.
 func (o *Overrides) getFields() map[string]reflect.Value {
 	fields := map[string]reflect.Value{}
-	for field, value := range reflect.ValueOf(o).Elem().Fields() {
-		key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
-		fields[key] = value
+	for index, key := range overrideKeys {
+		fields[key] = reflect.ValueOf(o).Elem().Field(index)
 	}
 	return fields
 }

@@ -72,7 +72,7 @@ func (r *Registry) SuspendTenant(ctx context.Context, tenant string) error {
 		if current.State == StateActive {
 			t.setLifecycle(tenant, Lifecycle{StateSuspended, current.DeleteRequests})
 		}
-		return nil
+		return t.admitStateChange(ctx, tenant, current.State == StateActive)
 	})
 }
 
@@ -80,6 +80,9 @@ func (r *Registry) SuspendTenant(ctx context.Context, tenant string) error {
 // the future, because a node that was down may still bring back one of its entries.
 func (r *Registry) ResumeTenant(ctx context.Context, tenant string, now time.Time) error {
 	return r.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
+		if err := t.admitStateChange(ctx, tenant, current.State != StateActive); err != nil {
+			return err
+		}
 		requests := slices.Clone(current.DeleteRequests)
 		switch current.State {
 		case StateActive:
@@ -109,7 +112,8 @@ func (r *Registry) DeleteTenant(ctx context.Context, tenant string, now time.Tim
 			t.setLifecycle(tenant, Lifecycle{StateDeleted, []DeleteRequest{request}})
 		}
 		t.removeTenantSettings(tenant, now)
-		return nil
+		t.recordChange(tenant, overrideKeys...)
+		return t.admitStateChange(ctx, tenant, current.State != StateDeleted)
 	})
 }
 

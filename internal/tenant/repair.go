@@ -245,7 +245,7 @@ func (r *Registry) readNewestPages(ctx context.Context, keys []string, t *transa
 			return err
 		}
 		merged := t.editPage(index)
-		merged.header = stored.header
+		merged.header, merged.Changes.MaxEvictedVersion = stored.header, version
 		maps.Copy(merged.Overrides, stored.Overrides)
 		maps.Copy(merged.Retentions, stored.Retentions)
 		for tenant, lifecycle := range stored.Lifecycles {

@@ -162,9 +162,13 @@ func (r *Registry) readShorteningTime(ctx context.Context) (confirmedTime time.T
 
 // UpdateOverrides replaces the overrides of tenant, which take precedence over the configuration file, with the result
 // of modify. modify may be called several times, and must be idempotent. A shorter retention needs isConfirmed.
-func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirmed bool, modify func(Overrides) (Overrides, error)) error {
+// keys names the values that modify sets or removes; the default is all.
+func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirmed bool, modify func(Overrides) (Overrides, error), keys ...string) error {
 	if err := model.ValidateTenantID(tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
+	}
+	if len(keys) == 0 {
+		keys = overrideKeys
 	}
 	var confirmedTime time.Time
 	if isConfirmed {
@@ -174,8 +178,11 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 		before := t.registryContent
 		next, err := modify(before.getOverrides(tenant))
 		previous, exists := before.pages[getPageIndex(tenant)].Overrides[tenant]
-		if err != nil || next == previous && exists == (next != Overrides{}) {
+		if err := cmp.Or(err, t.checkUnchangedSince(getBaseVersion(ctx), tenant, previous.listDifferentKeys(next)...)); err != nil {
 			return err
+		}
+		if t.recordChange(tenant, keys...); next == previous && exists == (next != Overrides{}) {
+			return nil
 		}
 		overrides := t.editPage(getPageIndex(tenant)).Overrides
 		if next == (Overrides{}) {
@@ -204,6 +211,10 @@ func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
 	}
 	err = s.update(ctx, func(t *transaction) error {
 		before := t.registryContent
+		isAltered := t.root.Value.Suspension != "" || !maps.Equal(t.getRecordedRetentions(), configured)
+		if err := t.admitRootChange(ctx, &t.root.Value.RetentionsVersion, "the recorded retentions", isAltered); err != nil {
+			return err
+		}
 		t.editPage(retentionPageIndex).Retentions = configured
 		t.root.Value.Suspension = ""
 		if isConfirmed {

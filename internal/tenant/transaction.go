@@ -27,6 +27,7 @@ func (t *transaction) editPage(index int) *page {
 		*edited = page{
 			Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens), Lifecycles: copyMap(edited.Lifecycles),
 			Retentions: copyMap(edited.Retentions), ProposedRetentions: copyMap(edited.ProposedRetentions), Expired: copyMap(edited.Expired),
+			Changes: changeHistory{copyMap(edited.Changes.Versions), edited.Changes.MaxEvictedVersion},
 		}
 	}
 	return edited
@@ -36,7 +37,7 @@ func (t *transaction) editPage(index int) *page {
 func (t *transaction) rewritePages() {
 	clear(t.root.Value.Pages[:])
 	for index, current := range t.pages {
-		if len(current.Overrides)+len(current.Tokens)+len(current.Lifecycles)+len(current.Expired)+len(current.Retentions) > 0 {
+		if len(current.Overrides)+len(current.Tokens)+len(current.Lifecycles)+len(current.Expired)+len(current.Retentions) > 0 || !current.Changes.IsZero() {
 			t.editPage(index)
 		}
 	}
@@ -144,6 +145,7 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 		keys = append(keys, key)
 		next.Pages[index] = pageReference{Key: key, Version: next.Version}
 		t.pages[index].header = next.header
+		t.pages[index].Changes.evictOldestChanges()
 		group.Go(func() error {
 			data, err := encodePage(&t.pages[index], &r.content.Load().pages[index])
 			if err != nil {

@@ -31,7 +31,7 @@ waited for that. A page of recent changes would avoid even the copying, but repa
 the same JSON need no new format.
 
 A plain retry after a failed forwarding can lose data: a paused node wakes up, and applies `retention=1d` after the operator has set `90d`. Comparing
-the old value fails on that very sequence. So the sender first commits a higher `forwarding_epoch`.
+the old value fails on that very sequence. At first the sender committed a higher `forwarding_epoch`; [base versions](order-of-settings-changes.md) replaced that.
 
 A pending fence of two tenants covered all, which rewrites every manifest. Groups made that the usual case, so it is now a list.
 
