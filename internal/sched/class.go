@@ -7,8 +7,12 @@ type Class uint8
 
 // The classes. Among classes that have had the same share, the earlier one is served first.
 const (
-	// Push is the decoding and encoding of pushes.
+	// Push is the decoding and encoding of pushes within their tenants' baselines. A slot that has computed for maxPushTime continues
+	// as HeavyPush.
 	Push Class = iota
+	// HeavyPush is that of all other pushes. Its weight is to those of Flush and Round about as the cost of accepting a line is to that
+	// of publishing it.
+	HeavyPush
 	// Flush merges records into level-0 objects.
 	Flush
 	// Round is the frequent publishing of a large tenant. Each delayed round makes all searches of the tenant more costly.
@@ -30,10 +34,11 @@ var classTable = [classCount]struct {
 	weight float64
 	// burst is the time for which a class that has used less than its share precedes the classes that have used theirs. Pushes,
 	// and then searches, therefore have strict priority unless they would starve the rest. The lead of pushes over searches is
-	// about 50 ms, because each phase of a search may wait that long.
+	// 50 to 100 ms, because each phase of a search may wait that long.
 	burst time.Duration
 }{
-	Push:       {"push", 100, 350 * time.Millisecond},
+	Push:       {"push", 800, 2500 * time.Millisecond},
+	HeavyPush:  {"heavy_push", 100, 350 * time.Millisecond},
 	Flush:      {"flush", 65, 0},
 	Round:      {"round", 65, 0},
 	Search:     {"search", 110, 330 * time.Millisecond},

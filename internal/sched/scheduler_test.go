@@ -76,10 +76,13 @@ func TestShares(t *testing.T) {
 	}{
 		"one scan uses all idle cores": {2, 0, []Request{{Class: Scan}, {Class: Scan}}, []float64{1, 1}},
 		"classes share by weight": {
-			1, 0, []Request{{Class: Push}, {Class: Round}, {Class: Flush}, {Class: Publish}, {Class: Compaction}},
+			1, 0, []Request{{Class: HeavyPush}, {Class: Round}, {Class: Flush}, {Class: Publish}, {Class: Compaction}},
 			[]float64{0.4, 0.26, 0.26, 0.056, 0.024},
 		},
-		"a flush has the weight of an absent round": {1, 0, []Request{{Class: Push}, {Class: Flush}}, []float64{0.435, 0.565}},
+		"a flush has the weight of an absent round": {1, 0, []Request{{Class: HeavyPush}, {Class: Flush}}, []float64{0.435, 0.565}},
+		"a long push continues as a heavy one": {
+			1, 0, []Request{{Class: Push}, {Class: Round}}, []float64{0.435, 0.565},
+		},
 		"tenants share equally, and serve their lowest priority first": {
 			1, 0, []Request{{Scan, "a", 2}, {Scan, "a", 1}, {Scan, "a", 3}, {Scan, "b", 9}}, []float64{0, 0.5, 0, 0.5},
 		},
@@ -106,6 +109,26 @@ func TestBurstOfPushesPrecedesOtherClasses(t *testing.T) {
 			}
 		})
 		measureShares(t.Context(), scheduler, 2*time.Second, Request{Class: Round}, Request{Class: Search})
+	})
+}
+
+// On a machine that lacks CPU time, pushes can need over half of the slots.
+func TestShortPushesGetMostOfASaturatedNode(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var clients sync.WaitGroup
+		for range 3 {
+			clients.Go(func() {
+				for scheduler.Run(ctx, Request{Class: Push}, func(func() error) error { time.Sleep(timeSlice); return nil }) == nil {
+				}
+			})
+		}
+		shares := measureShares(ctx, scheduler, 30*time.Second, Request{Class: Round}, Request{Class: Flush}, Request{Class: HeavyPush})
+		cancel()
+		clients.Wait()
+		if actual := shares[0] + shares[1] + shares[2]; actual > 0.25 || min(shares[0], shares[1], shares[2]) < 0.05 {
+			t.Errorf("the other classes have the shares %.2f; expected at most 0.25 together, and at least 0.05 each", shares)
+		}
 	})
 }
 

@@ -16,6 +16,9 @@ const (
 	networkWeight = 16
 	// maxSearchTime is the time after which a slot of class Search continues as Scan.
 	maxSearchTime = 500 * time.Millisecond
+	// maxPushTime is the same for class Push. It is the cost of some megabytes, and keeps bodies that are costly for their size from
+	// having that class's weight.
+	maxPushTime = 20 * time.Millisecond
 	// See getPriority.
 	postponementFactor = 10
 	maxPostponement    = 300 * time.Millisecond
@@ -106,7 +109,7 @@ func (s *Slot) acquire(ctx context.Context) error {
 	if err := s.waitForTurn(ctx); err != nil {
 		return err
 	}
-	if s.request.Class == Push {
+	if s.request.Class <= HeavyPush {
 		// A push has just come from the network, and its batch ends before more processors could help.
 		return nil
 	}
@@ -145,6 +148,8 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 	scheduler, class := s.scheduler, s.request.Class
 	if class == Search && s.computeTime > maxSearchTime {
 		class = Scan
+	} else if class == Push && s.computeTime > maxPushTime {
+		class = HeavyPush
 	}
 	s.setUrgent(class <= Search)
 	state := &scheduler.classes[class]

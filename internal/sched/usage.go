@@ -14,7 +14,7 @@ const (
 	maxRunningGap = 100 * time.Microsecond
 )
 
-// ReadUsage returns the total time for which the mean slot had urgent work, the part of it in which searches ran, and the longer
+// ReadUsage returns the total time for which the mean slot had urgent work, the part of it in which searches ran, and the longest
 // of the present queue delays of pushes and searches.
 // Work is urgent in the classes up to Search. The others fill idle slots, and say nothing about a node's capacity.
 func (s *Scheduler) ReadUsage() (busyTime, searchTime, queueDelay time.Duration) {
@@ -22,7 +22,10 @@ func (s *Scheduler) ReadUsage() (busyTime, searchTime, queueDelay time.Duration)
 	defer s.mutex.Unlock()
 	s.advanceClock()
 	searchTime = s.classes[Search].slotTime / time.Duration(s.slotCount)
-	return s.urgentTime, searchTime, max(s.classes[Push].queue.GetDelay(s.now), s.classes[Search].queue.GetDelay(s.now))
+	for _, class := range [...]Class{Push, HeavyPush, Search} {
+		queueDelay = max(queueDelay, s.classes[class].queue.GetDelay(s.now))
+	}
+	return s.urgentTime, searchTime, queueDelay
 }
 
 // setUrgent says whether s holds or waits for a slot for urgent work. It requires the scheduler's mutex, and a current clock.

@@ -38,6 +38,7 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
 		j.state.lastUsed = time.Now()
 		burst = limiter.GetBurst()
+		j.isAboveBaseline = burst.IsAboveBaseline
 		err = limiter.Check()
 		if err == nil && burst.IsAboveBaseline && !d.Backpressure.AdmitPush(j.state.id, burst.BaselineMultiple) {
 			err = errBurstLimited

@@ -207,6 +207,8 @@ type pushJob struct {
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
 	batching  quorum.Batching
+	// isAboveBaseline is the tenant's state at the push's arrival.
+	isAboveBaseline bool
 	// isAdmitted is set once this node may have stored entries. It has then charged admittedBytes.
 	isAdmitted    bool
 	admittedBytes int64

@@ -74,7 +74,11 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	defer endTurn()
 	var recordBytes int64
 	defer func() { reservation.Shrink(recordBytes) }()
-	slot, err := d.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Push, Tenant: j.state.id})
+	class := sched.Push
+	if j.isAboveBaseline {
+		class = sched.HeavyPush
+	}
+	slot, err := d.config.Scheduler.Acquire(ctx, sched.Request{Class: class, Tenant: j.state.id})
 	if err != nil {
 		return encodedPush{}, newUnavailableError(fmt.Errorf("wait for a core to decode the push: %w", err))
 	}
