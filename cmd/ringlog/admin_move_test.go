@@ -247,3 +247,14 @@ func TestCommandsRefuseAURLWithACopyOfOneEndpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestMoveUsesTheCredentialsOfEachBucket(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	m := newTestMove(t)
+	m.target = startBucket(t, filepath.Join(t.TempDir(), "credentials"))
+	arguments := []string{"move", "--prepare", "--to", m.target.config.URL}
+	requireErrorIs(t, m.former.runAdmin(t, io.Discard, arguments...), bucket.ErrRejected)
+	requireErrorIs(t, m.former.runAdmin(t, io.Discard, append(arguments, "--to-credentials-file", m.target.config.CredentialsFile)...), nil)
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+	requireErrorContains(t, m.target.loadIdentity(t), "restore")
+}

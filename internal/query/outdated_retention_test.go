@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,14 +97,51 @@ func TestRangeWithinAnOutdatedRetentionNeedsNoSettings(t *testing.T) {
 	}
 }
 
+// openFollowerWithoutBacklog opens a Follower on queriers that configure has changed.
+func openFollowerWithoutBacklog(t *testing.T, configure func(*query.Config)) *followTest {
+	f := &followTest{clock: &manualClock{Source: clock.System}, request: newLogRequest(`{app="web"}`, logs.Backward, 100)}
+	f.clock.now.Store(time.Now().Add(-24 * time.Hour).UnixMicro())
+	f.testCluster = newTestCluster(t, 3, configure, func(config *query.Config) { config.Clock = f.clock })
+	f.request.TimeRange.Min = testRange.Max - 1
+	f.openFollower()
+	return f
+}
+
 func TestOutdatedRetentionHidesNoEntryFromATail(t *testing.T) {
 	settings := new(outdatedSettings)
 	settings.isReachable.Store(true)
-	f := &followTest{clock: &manualClock{Source: clock.System}, request: newLogRequest(`{app="web"}`, logs.Backward, 100)}
-	f.clock.now.Store(time.Now().Add(-24 * time.Hour).UnixMicro())
-	f.testCluster = newTestCluster(t, 3, settings.configure, func(config *query.Config) { config.Clock = f.clock })
-	f.request.TimeRange.Min = testRange.Max - 1
-	f.openFollower()
+	f := openFollowerWithoutBacklog(t, settings.configure)
 	settings.isCurrent.Store(false)
 	f.requireLines(f.pushRange(0, 1, 1)...)
+
+	settings.isReachable.Store(false)
+	settings.isCurrent.Store(false)
+	expected := f.pushRange(0, 2, 1)
+	if lines, err := f.readLines(); len(lines) > 0 || !errors.Is(err, errSettingsOutage) {
+		t.Errorf("without the settings: lines %q and error %v, expected only %v", lines, err, errSettingsOutage)
+	}
+	settings.isReachable.Store(true)
+	f.requireLines(expected...)
+}
+
+func TestTailReportsAnEntryThatExpiresAfterItsScan(t *testing.T) {
+	var outcomes []string
+	// The retention is shortened after each number of reads in turn, until that is too late to affect the entry.
+	for readCount := int64(0); readCount < 100 && !slices.Contains(outcomes, "1"); readCount++ {
+		var remainingReads atomic.Int64
+		f := openFollowerWithoutBacklog(t, func(config *query.Config) {
+			config.GetRetention = func(string) time.Duration {
+				if remainingReads.Add(-1) >= 0 {
+					return 0
+				}
+				return time.Since(time.Unix(0, testStart)) - 30*time.Minute
+			}
+		})
+		f.pushRange(0, 1, 1)
+		remainingReads.Store(readCount)
+		outcomes = append(outcomes, mustSucceed(f.readLines())...)
+	}
+	if expected := []string{"1?", "1"}; !slices.Equal(slices.Compact(outcomes), expected) {
+		t.Errorf("expected the outcomes %q, actual %q", expected, outcomes)
+	}
 }

@@ -122,6 +122,10 @@ func (m *move) retireSource(ctx context.Context, writer *bucketWriter) error {
 	if _, err := readStoppedCluster(ctx, m.source); err != nil {
 		return err
 	}
+	// After PrepareMove, this call may not have written to the target yet.
+	if err := m.target.WithProbe(ctx, func(string) {}); err != nil {
+		return fmt.Errorf("a test write to %s failed, so nodes can still start on the former bucket: %w", m.targetLocation, err)
+	}
 	return identity.MarkMoved(ctx, m.source, m.cluster.Binding, m.targetLocation)
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -187,4 +188,50 @@ func TestAbandonedMoveIsNotContinuedWithOutdatedRoots(t *testing.T) {
 	requireErrorIs(t, errors.Join(err, identity.Rebind(ctx, m.Client, clusterID), m.loadIdentity()), nil)
 	requireErrorContains(t, m.runMove(), "use an empty bucket")
 	requireErrorIs(t, m.loadIdentity(), nil)
+}
+
+func TestMoveToAnUnusableTargetDoesNotMarkTheSource(t *testing.T) {
+	t.Run("objects of another cluster", func(t *testing.T) {
+		m := newTestMove(t)
+		for _, key := range []string{"ledgers/99", "manifests/drill", "ring/nodes/drill", "versions/ledgers/99"} {
+			requireErrorIs(t, m.target.Put(t.Context(), key, []byte("content")), nil)
+			requireErrorContains(t, m.runMove(), key)
+			requireErrorIs(t, errors.Join(m.loadIdentity(), m.target.Delete(t.Context(), key)), nil)
+		}
+	})
+	t.Run("shared endpoint", func(t *testing.T) {
+		m := newTestMove(t)
+		defer requireObjects(t, m, readObjects(t, m))
+		m.target = m.servedBucket
+		requireErrorContains(t, m.runMove(), "overlaps")
+	})
+	for name, isPrepared := range map[string]bool{"read-only": false, "read-only after the preparation": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newTestMove(t)
+			if isPrepared {
+				requireErrorIs(t, PublishStopped(t.Context(), m), nil)
+				requireErrorIs(t, PrepareMove(t.Context(), m.Client, m.target.Client, newReporter(t)), nil)
+			}
+			m.target.remainingWrites.Store(0)
+			requireErrorIs(t, m.runMove(), bucket.ErrRejected)
+			requireErrorIs(t, m.loadIdentity(), nil)
+		})
+	}
+}
+
+func TestMoveOfTheFirstReleaseChangesNeitherBucket(t *testing.T) {
+	m := newTestMove(t)
+	requireErrorIs(t, m.Put(t.Context(), "cluster/id.json", fmt.Appendf(nil, `{"format":1,"id":%q}`, m.ring.ClusterID)), nil)
+	defer requireObjects(t, m, readObjects(t, m))
+	defer requireObjects(t, m.target, readObjects(t, m.target))
+	requireErrorContains(t, m.runMove(), "no cluster of this release has run")
+}
+
+func TestMoveIgnoresDirectoryMarkers(t *testing.T) {
+	m, ctx := newTestMove(t), t.Context()
+	for _, key := range []string{"ring/", "ring/nodes/", "tenants/acme/"} {
+		requireErrorIs(t, errors.Join(m.Put(ctx, key, nil), m.target.Put(ctx, key, nil)), nil)
+	}
+	requireErrorIs(t, errors.Join(m.runMove(), m.target.loadIdentity()), nil)
+	requireEntryCount(t, m.target, m.lines.entryCount)
 }
