@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ func (j *job) finish(finished *attempt, now time.Time, isSuccess bool) {
 		j.backoff = 0
 		return
 	}
-	j.backoff = min(max(2*j.backoff, minJobBackoff), maxJobBackoff)
+	j.backoff = wait.DoubleDelay(j.backoff, minJobBackoff, maxJobBackoff)
 	j.retryTime = now.Add(j.backoff)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/wait"
 )
 
 const (
@@ -164,7 +165,7 @@ func (r *Replica) finishPublish(publisher *job, started *attempt, batch []*Notic
 func (r *Replica) deferNotices(ids model.IDSet, now time.Time) {
 	for index := range r.notices {
 		if notice := &r.notices[index]; ids.Contains(notice.Object.ID) {
-			notice.backoff = min(max(2*notice.backoff, minJobBackoff), maxNoticeBackoff)
+			notice.backoff = wait.DoubleDelay(notice.backoff, minJobBackoff, maxNoticeBackoff)
 			notice.retryTime = now.Add(notice.backoff)
 		}
 	}

@@ -138,25 +138,25 @@ func (r *Registry) runFence(ctx context.Context, pending pendingFence, tenants [
 
 // runFencer finishes each pending fence that this node has committed and, on the settings' owner, every other one.
 func (s *Store) runFencer(ctx context.Context, cluster Cluster) {
-	// delay, retryTime and isFinished apply only to the fence with failedVersion. A fence makes a tenant's merges start again, so
+	// backoff, retryTime and isFinished apply only to the fence with failedVersion. A fence makes a tenant's merges start again, so
 	// the retries for one damaged manifest must omit the other tenants.
 	var isFinished map[string]bool
 	var failedVersion uint64
-	var delay time.Duration
+	backoff := wait.Backoff{Min: minFenceRetryDelay, Max: maxFenceRetryDelay}
 	var retryTime time.Time
 	for wait.Sleep(ctx, recordInterval) {
 		pending := s.getPendingFence()
 		version := pending.Version
 		if version != failedVersion {
-			delay, retryTime, isFinished = 0, time.Time{}, map[string]bool{}
+			backoff.Reset()
+			retryTime, isFinished = time.Time{}, map[string]bool{}
 		}
 		if version == 0 || time.Now().Before(retryTime) || version != s.lengthenedVersion.Load() && !cluster.IsSettingsOwner() {
 			continue
 		}
 		if err := s.runFence(ctx, pending, []string{defaultTenantKey}, isFinished); err != nil && ctx.Err() == nil {
 			s.reportReloadError("bucket", err)
-			delay = min(max(2*delay, minFenceRetryDelay), maxFenceRetryDelay)
-			failedVersion, retryTime = version, time.Now().Add(delay)
+			failedVersion, retryTime = version, time.Now().Add(backoff.Next())
 		}
 	}
 }

@@ -13,7 +13,7 @@ type Backoff struct {
 
 // Next returns the next delay.
 func (b *Backoff) Next() time.Duration {
-	b.previous = min(max(2*b.previous, b.Min), b.Max)
+	b.previous = DoubleDelay(b.previous, b.Min, b.Max)
 	return b.previous
 }
 
@@ -26,3 +26,9 @@ func (b *Backoff) NextWithJitter() time.Duration {
 
 // Reset restarts the sequence at Min.
 func (b *Backoff) Reset() { b.previous = 0 }
+
+// DoubleDelay returns the delay that follows previous, which is 0 before the first one. It is Backoff.Next for a state machine that
+// stores only the delay.
+func DoubleDelay(previous, minDelay, maxDelay time.Duration) time.Duration {
+	return min(max(2*previous, minDelay), maxDelay)
+}

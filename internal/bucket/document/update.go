@@ -19,8 +19,8 @@ const (
 	// conflict or throttling, so that an outage is reported quickly.
 	maxAttempts      = 40
 	maxStoreFailures = 4
-	initialBackoff   = 10 * time.Millisecond
-	maxBackoffShift  = 7
+	minBackoff       = 10 * time.Millisecond
+	maxBackoff       = 1280 * time.Millisecond
 )
 
 // Environment supplies the delays between attempts. A nil field selects the system's timer or random numbers.
@@ -30,13 +30,13 @@ type Environment struct {
 	Random func() uint64
 }
 
-// sleepBeforeRetry waits after the failed PUT number attemptIndex, counted from 0, whose error is putErr.
-func (e Environment) sleepBeforeRetry(ctx context.Context, attemptIndex int, putErr error) error {
+// sleepBeforeRetry waits for a random time below maxDelay, and longer if putErr means throttling.
+func (e Environment) sleepBeforeRetry(ctx context.Context, maxDelay time.Duration, putErr error) error {
 	random := e.Random
 	if random == nil {
 		random = rand.Uint64
 	}
-	delay := time.Duration(random() % uint64(initialBackoff<<min(attemptIndex, maxBackoffShift)))
+	delay := time.Duration(random() % uint64(maxDelay))
 	if errors.Is(putErr, bucket.ErrThrottled) {
 		delay += bucket.ThrottleDelay
 	}
@@ -62,6 +62,7 @@ func (d Document[Value]) Update(ctx context.Context, current Snapshot[Value], mo
 	var pendingWrites [][]byte // The bodies of the failed PUTs that are based on current.
 	mayHaveApplied := false
 	storeFailureCount := 0
+	backoff := wait.Backoff{Min: minBackoff, Max: maxBackoff}
 	for attemptIndex := 0; ; attemptIndex++ {
 		next, err := modify(current, mayHaveApplied)
 		if err != nil || next == nil {
@@ -80,7 +81,7 @@ func (d Document[Value]) Update(ctx context.Context, current Snapshot[Value], mo
 			storeFailureCount++
 		}
 
-		if err := d.Environment.sleepBeforeRetry(ctx, attemptIndex, putErr); err != nil {
+		if err := d.Environment.sleepBeforeRetry(ctx, backoff.Next(), putErr); err != nil {
 			return current, fmt.Errorf("update %s: %w (last error: %s)", d.Key, err, putErr.Error())
 		}
 		latest, latestData, err := d.readWithData(ctx, current)
