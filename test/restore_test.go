@@ -220,10 +220,10 @@ func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 	moved := cluster.copyBucket(t, bytes.Clone)
 	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
 	cluster.runAdmin(t, "flush").requireExit(0)
-	var witness *localcluster.Process
+	var observer *localcluster.Process
 	waitUntil(t, "a replica has recorded the publication", func() bool {
-		for _, witness = range cluster.Nodes {
-			paths, _ := filepath.Glob(filepath.Join(witness.DataDirectory, "replicas", "*.state"))
+		for _, observer = range cluster.Nodes {
+			paths, _ := filepath.Glob(filepath.Join(observer.DataDirectory, "replicas", "*.state"))
 			for _, path := range paths {
 				if state, _ := os.ReadFile(path); bytes.Contains(state, []byte("LastPublishedNotices")) {
 					return true
@@ -241,8 +241,8 @@ func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 	cluster.runAdmin(t, append(rebindArguments, "--confirm")...).requireExit(0)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	if err := localcluster.StartProcesses(ctx, witness); err == nil || !strings.Contains(err.Error(), "was copied before the node stopped") {
-		t.Fatalf("expected %s to refuse the bucket, actual error %v", witness.ID, err)
+	if err := localcluster.StartProcesses(ctx, observer); err == nil || !strings.Contains(err.Error(), "was copied before the node stopped") {
+		t.Fatalf("expected %s to refuse the bucket, actual error %v", observer.ID, err)
 	}
 
 	copied, err := bucket.Open(bucket.Config{URL: moved.URL, CredentialsFile: moved.CredentialsFile})

@@ -99,13 +99,13 @@ count. FILE may be compressed, or - for standard input. Importing a file again s
 		result, err := migration.Import{
 			Server: server, FirstRowNumber: *firstRowNumber, SkipsVerification: report.skipsVerification, ReportProgress: report.printProgress,
 		}.PushRows(command.Context(), input)
-		var remark string
+		var messageSuffix string
 		if result.OtherLineCount > 0 {
-			remark = fmt.Sprintf(" as a minimum: the tenant has %s more in that range", formatLineCount(result.OtherLineCount))
+			messageSuffix = fmt.Sprintf(" as a minimum: the tenant has %s more in that range", formatLineCount(result.OtherLineCount))
 		} else if !result.IsVerified && !report.skipsVerification {
-			remark = ", since the token lacks the scope read"
+			messageSuffix = ", since the token lacks the scope read"
 		}
-		return report.printSummary(err, result.LineCount, result.IsVerified, remark)
+		return report.printSummary(err, result.LineCount, result.IsVerified, messageSuffix)
 	}
 	return command
 }
@@ -138,7 +138,7 @@ func (r *migrationReport) printProgress(progress migration.Progress) {
 }
 
 // printSummary removes the progress, and returns err.
-func (r *migrationReport) printSummary(err error, lineCount int64, isVerified bool, remark string) error {
+func (r *migrationReport) printSummary(err error, lineCount int64, isVerified bool, messageSuffix string) error {
 	if r.isQuiet {
 		return err
 	}
@@ -150,7 +150,7 @@ func (r *migrationReport) printSummary(err error, lineCount int64, isVerified bo
 		verdict = "verified"
 	}
 	if err == nil {
-		r.command.PrintErrf("%s %s; the count is %s%s\n", r.verb, formatLineCount(lineCount), verdict, remark)
+		r.command.PrintErrf("%s %s; the count is %s%s\n", r.verb, formatLineCount(lineCount), verdict, messageSuffix)
 	}
 	return err
 }

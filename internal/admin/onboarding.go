@@ -64,11 +64,11 @@ func (c *Client) SuggestBaselines(ctx context.Context, selection url.Values) ([]
 func PrintBaselineSuggestions(output io.Writer, suggestions []usage.BaselineSuggestion) {
 	fmt.Fprintln(output, "tenants:")
 	for _, suggestion := range suggestions {
-		remark := ""
+		messageSuffix := ""
 		if suggestion.HasRefusals {
-			remark = "; some pushes were refused"
+			messageSuffix = "; some pushes were refused"
 		}
 		fmt.Fprintf(output, "  %q: {baseline_bytes_per_second: %d} # now %s/s; mean %s/s on %s%s\n", suggestion.Tenant, suggestion.SuggestedRate,
-			formatBytes(suggestion.CurrentRate), formatBytes(suggestion.MeanRate), suggestion.BusiestDay, remark)
+			formatBytes(suggestion.CurrentRate), formatBytes(suggestion.MeanRate), suggestion.BusiestDay, messageSuffix)
 	}
 }

@@ -198,8 +198,8 @@ func (w *ObjectWriter) addFrame(kind frameKind, data []byte, seed uint32) {
 	}
 }
 
-// placeFrames appends the pending frames to the object, and binds the checksums of the section's frames to indexSeed.
-func (w *ObjectWriter) placeFrames(groups []int64, indexSeed uint32) {
+// appendPendingFrames appends the pending frames to the object, and binds the checksums of the section's frames to indexSeed.
+func (w *ObjectWriter) appendPendingFrames(groups []int64, indexSeed uint32) {
 	w.object = slices.Grow(w.object, int(w.pendingBytes))
 	end := w.section.Offset
 	for block, kind := range listFramesInOrder(groups, len(w.pendingFrames)) {
@@ -224,7 +224,7 @@ func (w *ObjectWriter) EndSection(tenant string) (SectionInfo, error) {
 		return SectionInfo{}, w.err
 	}
 	groups, seed := w.groups[:w.index.countFrameKinds()], getIndexSeed(tenant)
-	w.placeFrames(groups, seed)
+	w.appendPendingFrames(groups, seed)
 	var indexOffset int
 	if w.object, indexOffset, w.err = w.index.appendIndex(w.object, w.options.Codec, groups, seed); w.err != nil {
 		return SectionInfo{}, w.err

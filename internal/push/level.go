@@ -17,35 +17,35 @@ const (
 	unescapeBufferBytes = 1024
 )
 
-// evidence says how explicitly a line states a level. Stronger evidence is greater.
-type evidence uint8
+// confidence says how explicitly a line states a level. Stronger confidence is greater.
+type confidence uint8
 
 const (
-	noEvidence evidence = iota
-	// plainWordEvidence may be a word of the message, and markedWordEvidence is set apart as in ERROR or [error].
-	plainWordEvidence
-	markedWordEvidence
-	// formatEvidence is a level field of a record, or a header.
-	formatEvidence
+	noConfidence confidence = iota
+	// plainWordConfidence may be a word of the message, and markedWordConfidence is set apart as in ERROR or [error].
+	plainWordConfidence
+	markedWordConfidence
+	// formatConfidence is a level field of a record, or a header.
+	formatConfidence
 )
 
 // detection is a level that was found in a line. The zero value is model.LevelUnknown.
 type detection struct {
-	level    model.Level
-	evidence evidence
+	level      model.Level
+	confidence confidence
 }
 
-func newDetection(level model.Level, evidence evidence) detection {
+func newDetection(level model.Level, confidence confidence) detection {
 	if level == noLevel {
 		return detection{}
 	}
-	return detection{level, evidence}
+	return detection{level, confidence}
 }
 
-// selectStrongest returns the first of the candidates with the strongest evidence.
+// selectStrongest returns the first of the candidates with the strongest confidence.
 func selectStrongest(candidates ...detection) (strongest detection) {
 	for _, candidate := range candidates {
-		if candidate.evidence > strongest.evidence {
+		if candidate.confidence > strongest.confidence {
 			strongest = candidate
 		}
 	}
@@ -68,7 +68,7 @@ func selectLevel(stream *currentStream, metadata *metadataSummary, line []byte) 
 	}
 	found := detectLevel(viewString(line), 0)
 	// An attribute of a resource or a scope describes many records, and is often the logger's threshold.
-	if found.evidence < markedWordEvidence && metadata.inheritedLevel != noLevel {
+	if found.confidence < markedWordConfidence && metadata.inheritedLevel != noLevel {
 		return metadata.inheritedLevel
 	}
 	return found.level
@@ -128,17 +128,17 @@ func detectLevel(line string, depth int) detection {
 	case record.textEnd > 0:
 		return resolvePrefixedField(line[:record.textEnd], level)
 	case record.fields.hasLevelOfOutputStream():
-		if inner := record.detectMessageLevel(line, depth); inner.evidence == formatEvidence {
+		if inner := record.detectMessageLevel(line, depth); inner.confidence == formatConfidence {
 			return inner
 		}
 	}
-	return detection{level, formatEvidence}
+	return detection{level, formatConfidence}
 }
 
 // resolvePrefixedField returns the level of a line in which the free text prefix precedes a level field with fieldLevel. In
 // "ERROR cannot set level=debug", the field is a part of the message. In "<30>host app: level=error", it is the logger's.
 func resolvePrefixedField(prefix string, fieldLevel model.Level) detection {
-	field := detection{fieldLevel, markedWordEvidence}
+	field := detection{fieldLevel, markedWordConfidence}
 	if endsWithAny(strings.TrimRight(prefix, " "+model.ByteOrderMark), ":-]>") && prefix[0] == '<' {
 		return field
 	}
@@ -157,9 +157,9 @@ func (r *lineRecord) inferLevel(line string, depth int) detection {
 	inner := r.detectMessageLevel(line, depth)
 	if r.hasMessage() && r.fields.hasFormat(formatEnvelope) {
 		// The other values describe the source, such as a container with the name debug.
-		return selectStrongest(inner, newDetection(nestedLevel, plainWordEvidence))
+		return selectStrongest(inner, newDetection(nestedLevel, plainWordConfidence))
 	}
-	if found := selectStrongest(newDetection(nestedLevel, markedWordEvidence), r.otherValue, inner); found.evidence != noEvidence {
+	if found := selectStrongest(newDetection(nestedLevel, markedWordConfidence), r.otherValue, inner); found.confidence != noConfidence {
 		return found
 	}
 	return detectTextLevel(line)
@@ -180,9 +180,9 @@ func (r *lineRecord) detectMessageLevel(line string, depth int) detection {
 // detectTextLevel returns the level in a header of a known format, or else that of the earliest level word.
 func detectTextLevel(text string) detection {
 	if level := selectFirstLevel(parseHeaderLevel(text), parseSystemLogLevel(text)); level != noLevel {
-		return detection{level, formatEvidence}
+		return detection{level, formatConfidence}
 	}
 	words := wordClassifier{line: text}
 	level := words.findLevel()
-	return selectStrongest(words.pairValue, newDetection(level, words.evidence))
+	return selectStrongest(words.pairValue, newDetection(level, words.confidence))
 }

@@ -159,14 +159,14 @@ func (r *lineRecord) addField(field *knownField, line string, start, end int) (i
 	return true
 }
 
-// addOtherValue keeps the value with the strongest evidence, and of those the most severe.
+// addOtherValue keeps the value with the strongest confidence, and of those the most severe.
 func (r *lineRecord) addOtherValue(value string) {
 	name := findLevelName(value)
 	if name == nil || !name.isUsedAsLevel("=", value, "") {
 		return
 	}
-	found := detection{name.level, getWordEvidence("", value, "")}
-	if found.evidence > r.otherValue.evidence || found.evidence == r.otherValue.evidence && found.level > r.otherValue.level {
+	found := detection{name.level, getWordConfidence("", value, "")}
+	if found.confidence > r.otherValue.confidence || found.confidence == r.otherValue.confidence && found.level > r.otherValue.level {
 		r.otherValue = found
 	}
 }

@@ -73,8 +73,8 @@ type wordClassifier struct {
 	pathEnd int
 	// acceptsNameParts also accepts a word that is a part of a name or the value of a pair, as origins require.
 	acceptsNameParts bool
-	// evidence is that of the word that findLevel has found.
-	evidence evidence
+	// confidence is that of the word that findLevel has found.
+	confidence confidence
 	// pairValue is the first word before that one that yields to a marked word, as in mode=debug or debug:true.
 	pairValue detection
 }
@@ -93,7 +93,7 @@ func (c *wordClassifier) classifyWord(start int) model.Level {
 	// These checks precede measurePathRest, which reads the whole token, and must not do that for each of its words.
 	isValue := !c.acceptsNameParts && strings.HasSuffix(strings.TrimSuffix(before, `"`), "=")
 	isWeakValue := !isUppercase(word) && (isValue || !c.acceptsNameParts && mayBeNameOrKey(before, after))
-	if isWeakValue && c.pairValue.evidence != noEvidence || !c.acceptsNameParts && isInName(before, word, after) {
+	if isWeakValue && c.pairValue.confidence != noConfidence || !c.acceptsNameParts && isInName(before, word, after) {
 		return noLevel
 	}
 	if length, isPath := measurePathRest(before, word, after); isPath {
@@ -102,24 +102,24 @@ func (c *wordClassifier) classifyWord(start int) model.Level {
 	}
 	switch {
 	case isWeakValue:
-		c.pairValue = detection{name.level, plainWordEvidence}
+		c.pairValue = detection{name.level, plainWordConfidence}
 		return noLevel
 	case isValue:
-		c.evidence, c.pairValue = plainWordEvidence, detection{}
+		c.confidence, c.pairValue = plainWordConfidence, detection{}
 	default:
-		c.evidence = getWordEvidence(before, word, after)
+		c.confidence = getWordConfidence(before, word, after)
 	}
 	return name.level
 }
 
-func getWordEvidence(before, word, after string) evidence {
+func getWordConfidence(before, word, after string) confidence {
 	isColumn := endsWithAny(before, "\t") && startsWithAny(after, "\t")
 	// winston writes "info: " after its timestamp.
 	followsTimestamp := startsWithAny(after, ":") && endsWithAny(strings.TrimSuffix(before, " "), "0123456789Z]")
 	if isUppercase(word) || isTag(before, word, after) || isColumn || followsTimestamp {
-		return markedWordEvidence
+		return markedWordConfidence
 	}
-	return plainWordEvidence
+	return plainWordConfidence
 }
 
 // nameSeparators join the parts of the name of a logger, a header, a host or a mailbox.

@@ -99,7 +99,7 @@ func (l *Log) readNumbers(name string) ([]uint64, error) {
 // the log has reached.
 func (l *Log) checkInventory(names []string) (minPosition uint64, isComplete bool, err error) {
 	if !l.config.RequiresInventory && !containsName(names, inventoryName) {
-		return 0, hasNoEvidenceOfLoss(names), nil
+		return 0, hasConsistentFiles(names), nil
 	}
 	numbers, inventoryErr := l.readNumbers(inventoryName)
 	positions, positionErr := l.readNumbers(positionName)
@@ -118,9 +118,9 @@ func (l *Log) checkInventory(names []string) (minPosition uint64, isComplete boo
 	return positions[0], true, nil
 }
 
-// hasNoEvidenceOfLoss checks a directory without an inventory: each index has its segment, and the last segment, which
+// hasConsistentFiles checks a directory without an inventory: each index has its segment, and the last segment, which
 // has no index, exists.
-func hasNoEvidenceOfLoss(names []string) bool {
+func hasConsistentFiles(names []string) bool {
 	hasLastSegment := false
 	for _, name := range names {
 		if stem, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {

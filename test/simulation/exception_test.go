@@ -17,9 +17,9 @@ import (
 // resendDuringDiskLoss has another partition acknowledge an entry, with a copy on the fourth node. It resends the entry
 // to s.partition, where the hosts lose their disks before the replies arrive.
 func (s *trap) resendDuringDiskLoss(hosts ...int) (e *entry, firstPartition ring.Partition) {
-	outsider := s.deployments[0+1+2+3-s.a-s.b-s.c]
+	nonMember := s.deployments[0+1+2+3-s.a-s.b-s.c]
 	_, shard := s.readRing().Ring.GetWriteShard("a")
-	e, firstPartition = s.addEntry("a"), shard[slices.IndexFunc(shard, func(p ring.Partition) bool { return p.GetRank(outsider.id) >= 0 })]
+	e, firstPartition = s.addEntry("a"), shard[slices.IndexFunc(shard, func(p ring.Partition) bool { return p.GetRank(nonMember.id) >= 0 })]
 	s.checkError(s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(e, firstPartition) }))
 	s.setDelaysTo(replyMessage, map[int]time.Duration{s.client.host: 2 * time.Second})
 	var victims []*deployment

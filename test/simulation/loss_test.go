@@ -180,8 +180,8 @@ func TestI3LostReplicaDoesNotVote(t *testing.T) {
 // The controller has published for the partition's stop markers before, which says nothing about later objects.
 func TestI8EarlierPublicationDoesNotRetireALostPartition(t *testing.T) {
 	s := newTrap(t, 4)
-	outsider := s.nodes[0+1+2+3-s.a-s.b-s.c]
-	s.startTerm(0, outsider)
+	nonMember := s.nodes[0+1+2+3-s.a-s.b-s.c]
+	s.startTerm(0, nonMember)
 	s.writeEntry(s.client, s.partition)
 	s.terminateNode(s.b)
 	s.terminateNode(s.c)

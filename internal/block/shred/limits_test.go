@@ -15,8 +15,8 @@ import (
 	"ringlog/internal/textsearch"
 )
 
-// hostileLines return a line for each row.
-var hostileLines = map[string]func(row int, random *rand.Rand) string{
+// adversarialLines return a line for each row.
+var adversarialLines = map[string]func(row int, random *rand.Rand) string{
 	"empty":         func(int, *rand.Rand) string { return "" },
 	"one letter":    func(row int, _ *rand.Rand) string { return strings.Repeat("a", 20_000+row) },
 	"digits":        func(row int, _ *rand.Rand) string { return strings.Repeat("1.", 10_000+row) },
@@ -67,31 +67,31 @@ func drawBytes(random *rand.Rand, maxLength int, alphabet string) string {
 	return string(text)
 }
 
-func generateHostileBlock(name string, size int) *testBlock {
+func generateAdversarialBlock(name string, size int) *testBlock {
 	var lines [][]byte
 	random := rand.New(rand.NewPCG(6, 6))
 	for size > 0 {
-		lines = append(lines, []byte(hostileLines[name](len(lines), random)))
+		lines = append(lines, []byte(adversarialLines[name](len(lines), random)))
 		size -= len(lines[len(lines)-1]) + 16
 	}
 	return newTestBlock(name, lines)
 }
 
-func TestHostileLines(t *testing.T) {
+func TestAdversarialLines(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for name := range hostileLines {
+	for name := range adversarialLines {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkBlock(t, generateHostileBlock(name, 400<<10), new(Encoder), rand.New(rand.NewPCG(7, 7)), 20)
+			checkBlock(t, generateAdversarialBlock(name, 400<<10), new(Encoder), rand.New(rand.NewPCG(7, 7)), 20)
 		})
 	}
 }
 
-// BenchmarkHostileLines shows whether time and memory are linear in the size.
-func BenchmarkHostileLines(b *testing.B) {
-	for name := range hostileLines {
+// BenchmarkAdversarialLines shows whether time and memory are linear in the size.
+func BenchmarkAdversarialLines(b *testing.B) {
+	for name := range adversarialLines {
 		for _, size := range []int{1 << 20, 8 << 20} {
-			block := generateHostileBlock(name, size)
+			block := generateAdversarialBlock(name, size)
 			b.Run(fmt.Sprint("encode/", name, "/", size), func(b *testing.B) {
 				b.SetBytes(int64(size))
 				b.ReportAllocs()

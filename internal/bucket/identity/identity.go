@@ -19,8 +19,8 @@ import (
 
 const repairAdvice = "restore the object, or stop all nodes and run `ringlog admin rebind`"
 
-// evidencePrefixes hold the objects that are written only after an identity, by a node or by a backup.
-var evidencePrefixes = []string{"ring/", "ledgers/", "level0/", "manifests/", "tenants/", "versions/", "inventories/"}
+// dataPrefixes hold the objects that are written only after an identity, by a node or by a backup.
+var dataPrefixes = []string{"ring/", "ledgers/", "level0/", "manifests/", "tenants/", "versions/", "inventories/"}
 
 // Identity is what the nodes of one cluster share.
 type Identity struct {
@@ -131,22 +131,22 @@ func readOrProveAbsence(ctx context.Context, store bucket.Bucket, diskClusterID 
 		return stored, document.NewDamageError(idKey, "is missing, but the data directory belongs to cluster %s; check --bucket, %s",
 			diskClusterID, repairAdvice)
 	}
-	evidenceKey, err := findEvidence(ctx, store)
-	if err != nil || evidenceKey == "" {
+	dataKey, err := findDataKey(ctx, store)
+	if err != nil || dataKey == "" {
 		return stored, err
 	}
 	// A concurrent first start writes the identity before any of the evidence.
 	stored, err = newIDDocument(store).Read(ctx, idSnapshot{})
 	if err == nil && !stored.Exists() {
-		err = document.NewDamageError(idKey, "is missing, but object %s exists; %s", evidenceKey, repairAdvice)
+		err = document.NewDamageError(idKey, "is missing, but object %s exists; %s", dataKey, repairAdvice)
 	}
 	return stored, cmp.Or(err, stored.Value.checkUsable())
 }
 
-// findEvidence returns a key under evidencePrefixes, or "".
-func findEvidence(ctx context.Context, store bucket.Bucket) (key string, err error) {
+// findDataKey returns a key under dataPrefixes, or "".
+func findDataKey(ctx context.Context, store bucket.Bucket) (key string, err error) {
 	errFound := errors.New("found")
-	for _, prefix := range evidencePrefixes {
+	for _, prefix := range dataPrefixes {
 		err := store.List(ctx, prefix, func(info bucket.ObjectInfo) error {
 			key = info.Key
 			return errFound

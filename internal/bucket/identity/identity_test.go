@@ -145,14 +145,14 @@ func TestConcurrentFirstStartsAgree(t *testing.T) {
 func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
-		evidenceKey string
-		hasDisk     bool
+		dataKey string
+		hasDisk bool
 	}{{"other", true}, {"ring/nodes/a", false}, {"tenants/a/1", false}} {
 		ctx := t.Context()
 		store := newTestStores(t).createBucket()
 		running := requireLoad(t, store)
 		require.NoError(t, running.Verify(ctx, store))
-		require.NoError(t, errors.Join(store.Put(ctx, test.evidenceKey, nil), store.Delete(ctx, idKey)))
+		require.NoError(t, errors.Join(store.Put(ctx, test.dataKey, nil), store.Delete(ctx, idKey)))
 		diskClusterID := ""
 		if test.hasDisk {
 			diskClusterID = running.ID

@@ -18,7 +18,7 @@ type timeValue struct{ hiddenTime }
 // hiddenTime has an unexported name, so that a template cannot select the field.
 type hiddenTime = time.Time
 
-func newUTCValue(moment time.Time) timeValue { return timeValue{moment.UTC()} }
+func newUTCValue(instant time.Time) timeValue { return timeValue{instant.UTC()} }
 
 func (t timeValue) Local() timeValue                   { return t.UTC() }
 func (t timeValue) UTC() timeValue                     { return newUTCValue(t.hiddenTime) }

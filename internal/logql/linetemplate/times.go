@@ -12,25 +12,25 @@ import (
 var timeFunctions = template.FuncMap{
 	"date":            formatTime,
 	"toDate":          func(layout, text string) timeValue { return parseTime(layout, text, time.UTC) },
-	"unixEpoch":       func(moment timeValue) string { return strconv.FormatInt(moment.Unix(), 10) },
-	"unixEpochMillis": func(moment timeValue) string { return strconv.FormatInt(moment.UnixMilli(), 10) },
-	"unixEpochNanos":  func(moment timeValue) string { return strconv.FormatInt(moment.UnixNano(), 10) },
+	"unixEpoch":       func(instant timeValue) string { return strconv.FormatInt(instant.Unix(), 10) },
+	"unixEpochMillis": func(instant timeValue) string { return strconv.FormatInt(instant.UnixMilli(), 10) },
+	"unixEpochNanos":  func(instant timeValue) string { return strconv.FormatInt(instant.UnixNano(), 10) },
 	"unixToTime":      parseUnixTime,
 }
 
 // formatTime formats a time, or a number of Unix seconds, in UTC.
 func formatTime(layout string, value any) string {
-	moment, isTime := value.(timeValue)
+	instant, isTime := value.(timeValue)
 	if !isTime {
-		moment = newUTCValue(time.Unix(toInt64(value), 0))
+		instant = newUTCValue(time.Unix(toInt64(value), 0))
 	}
-	return moment.UTC().Format(layout)
+	return instant.UTC().Format(layout)
 }
 
 // parseTime returns the zero time if text does not have the layout.
 func parseTime(layout, text string, location *time.Location) timeValue {
-	moment, _ := time.ParseInLocation(layout, text, location)
-	return timeValue{moment}
+	instant, _ := time.ParseInLocation(layout, text, location)
+	return timeValue{instant}
 }
 
 func (e *Executor) parseTimeInZone(layout, zone, text string) timeValue {

@@ -143,11 +143,11 @@ func (p *Partial) getSeries(labels model.Metadata) (*paneSeries, error) {
 // getPane returns a pane of series, which it inserts if it is missing.
 func (p *Partial) getPane(series *paneSeries, index int32) *summary {
 	if panes := series.panes; len(panes) > 0 {
-		// The guess is right unless the series has a gap between the last used pane and this one.
-		guess := series.cursor + int(index-panes[series.cursor].Pane)
-		if guess >= 0 && guess < len(panes) && panes[guess].Pane == index {
-			series.cursor = guess
-			return &panes[guess]
+		// The prediction is right unless the series has a gap between the last used pane and this one.
+		prediction := series.cursor + int(index-panes[series.cursor].Pane)
+		if prediction >= 0 && prediction < len(panes) && panes[prediction].Pane == index {
+			series.cursor = prediction
+			return &panes[prediction]
 		}
 	}
 	position, exists := slices.BinarySearchFunc(series.panes, index, func(pane summary, index int32) int {

@@ -7,31 +7,31 @@ import (
 // maxJunctionTerms is the number of operands up to which each operand of a junction gets a step, with a column of its own.
 const maxJunctionTerms = 8
 
-type verdict uint8
+type decision uint8
 
 const (
-	verdictPending verdict = iota
-	verdictYes
-	verdictNo
-	verdictMaybe
+	decisionPending decision = iota
+	decisionKeep
+	decisionDrop
+	decisionUnknown
 )
 
 // outcome is the result of a stage for a class of rows.
 type outcome struct {
-	verdict verdict
+	decision decision
 	// seriesIndex is an index in Samples.Series.
 	seriesIndex uint32
 	value       float64
 }
 
-func getVerdict(isKept bool, s *state) verdict {
+func getDecision(isKept bool, s *state) decision {
 	switch {
 	case !isKept:
-		return verdictNo
+		return decisionDrop
 	case s.hasError():
-		return verdictMaybe
+		return decisionUnknown
 	}
-	return verdictYes
+	return decisionKeep
 }
 
 // countTerms returns the number of the operands of s that are no junctions, or 1 if s is none.
@@ -95,11 +95,11 @@ func (p *predicate) newTestStep(test *compiledStage) (step func() error, columns
 	}
 	evaluate := func(row uint32) outcome {
 		if isNumeric && columns[0].Codes[row] == columns[0].numberCode {
-			return outcome{verdict: verdictYes}
+			return outcome{decision: decisionKeep}
 		}
 		loadLabels(&p.state, columns, row)
 		isKept := run(&p.state)
-		return outcome{verdict: getVerdict(isKept, &p.state), value: p.state.value}
+		return outcome{decision: getDecision(isKept, &p.state), value: p.state.value}
 	}
 	return func() error {
 		classes, err := p.evaluateClasses(columns, evaluate)
@@ -137,7 +137,7 @@ func (p *predicate) testNumbers(column *labelColumn, test *numberTest) {
 }
 
 // evaluateClasses calls evaluate with one accepted row of each class of columns, stores the result in p.outcomes, and applies
-// its verdict to all rows of the class. It returns the result of classifyRows.
+// its decision to all rows of the class. It returns the result of classifyRows.
 func (p *predicate) evaluateClasses(columns []*labelColumn, evaluate func(row uint32) outcome) (classes []uint32, err error) {
 	const evaluationWork = 32
 	classes, classCount, err := p.classifyRows(columns)
@@ -149,22 +149,22 @@ func (p *predicate) evaluateClasses(columns []*labelColumn, evaluate func(row ui
 	if classCount == 1 {
 		rows = rows[:min(len(rows), 1)]
 	}
-	var hasVerdict [verdictMaybe + 1]bool
+	var hasDecision [decisionUnknown + 1]bool
 	for ; len(rows) > 0; rows = skipEvaluated(rows, classes, outcomes) {
 		if err := p.state.checkpoints.AddWork(evaluationWork); err != nil {
 			return nil, err
 		}
 		result := evaluate(rows[0])
 		outcomes[classes[rows[0]]] = result
-		hasVerdict[result.verdict] = true
+		hasDecision[result.decision] = true
 	}
-	if !hasVerdict[verdictYes] && !hasVerdict[verdictMaybe] {
+	if !hasDecision[decisionKeep] && !hasDecision[decisionUnknown] {
 		p.accepted = p.accepted[:0]
-	} else if hasVerdict[verdictNo] {
-		p.rejectRows(func(row uint32) bool { return outcomes[classes[row]].verdict == verdictNo })
+	} else if hasDecision[decisionDrop] {
+		p.rejectRows(func(row uint32) bool { return outcomes[classes[row]].decision == decisionDrop })
 	}
-	if hasVerdict[verdictMaybe] {
-		p.deferRows(func(row uint32) bool { return outcomes[classes[row]].verdict == verdictMaybe })
+	if hasDecision[decisionUnknown] {
+		p.deferRows(func(row uint32) bool { return outcomes[classes[row]].decision == decisionUnknown })
 	}
 	return classes, p.state.checkpoints.Err()
 }
@@ -172,7 +172,7 @@ func (p *predicate) evaluateClasses(columns []*labelColumn, evaluate func(row ui
 // skipEvaluated returns rows from the first one whose class has no outcome.
 func skipEvaluated(rows, classes []uint32, outcomes []outcome) []uint32 {
 	for position, row := range rows {
-		if outcomes[classes[row]].verdict == verdictPending {
+		if outcomes[classes[row]].decision == decisionPending {
 			return rows[position:]
 		}
 	}

@@ -193,12 +193,12 @@ func (p *predicate) listSelected() []uint32 {
 
 // runRemaining runs plan.remaining on an accepted row, and leaves the result in s. It stops at an error, since a line_format
 // that fails keeps the stored line.
-func (p *predicate) runRemaining(s *state, row uint32) verdict {
+func (p *predicate) runRemaining(s *state, row uint32) decision {
 	loadLabels(s, p.remainingColumns, row)
 	s.line = nil
-	result := verdictYes
-	for index := 0; index < len(p.remaining) && result == verdictYes; index++ {
-		result = getVerdict(runAll(p.remaining[index:index+1], s), s)
+	result := decisionKeep
+	for index := 0; index < len(p.remaining) && result == decisionKeep; index++ {
+		result = getDecision(runAll(p.remaining[index:index+1], s), s)
 	}
 	return result
 }

@@ -21,7 +21,7 @@ func (p *Processor) FilterRows(rows *block.Rows) error {
 	err := columnar.runSteps(rows)
 	if err == nil && len(columnar.accepted) > 0 && len(columnar.remaining) > 0 {
 		_, err = columnar.evaluateClasses(columnar.remainingColumns, func(row uint32) outcome {
-			return outcome{verdict: columnar.runRemaining(&columnar.state, row)}
+			return outcome{decision: columnar.runRemaining(&columnar.state, row)}
 		})
 	}
 	if err != nil {
@@ -109,11 +109,11 @@ func (s *Sampler[Series]) sampleAccepted(rows *block.Rows) error {
 	var resolveErr error
 	classes, err := columnar.evaluateClasses(columnar.remainingColumns, func(row uint32) outcome {
 		if resolveErr != nil {
-			return outcome{verdict: verdictNo}
+			return outcome{decision: decisionDrop}
 		}
-		result := outcome{verdict: columnar.runRemaining(&s.state, row)}
+		result := outcome{decision: columnar.runRemaining(&s.state, row)}
 		result.value = s.state.value
-		if result.verdict == verdictYes {
+		if result.decision == decisionKeep {
 			var series *Series
 			series, resolveErr = s.resolve(s.encodeSeriesLabels())
 			result.seriesIndex = samples.addSeries(series)

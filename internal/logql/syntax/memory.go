@@ -14,8 +14,8 @@ const (
 	memoryPerInstruction = 160
 )
 
-// regexpIntroducers lists the tokens after which a string may be a regular expression.
-var regexpIntroducers = []string{"|~", "!~", "=~", "regexp", ","}
+// tokensBeforeRegexp lists the tokens after which a string may be a regular expression.
+var tokensBeforeRegexp = []string{"|~", "!~", "=~", "regexp", ","}
 
 // EstimateMemory approximates the bytes that a query or selector needs once it is compiled, at a fraction of that cost. It
 // reports no errors, which parsing does.
@@ -30,7 +30,7 @@ func EstimateMemory(text string) int64 {
 		case next.is("or"):
 		case next.kind != tokenString:
 			isInSelector = next.is("{") || isInSelector && !next.is("}")
-			mayBeRegexp = slices.Contains(regexpIntroducers, next.text)
+			mayBeRegexp = slices.Contains(tokensBeforeRegexp, next.text)
 		case mayBeRegexp && (!isInSelector || model.SplitLiteralList(next.text) == nil):
 			size, _ := MeasureRegexp(next.text, MaxRegexpSize-instructionCount)
 			instructionCount = min(instructionCount+size, MaxRegexpSize)

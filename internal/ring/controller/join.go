@@ -16,8 +16,8 @@ const (
 	// expectedNodesTimeout is how long the first ring waits for the next of ExpectedNodeCount nodes.
 	expectedNodesTimeout = 10 * time.Second
 	candidateTimeout     = 10 * time.Second
-	// suspicionSilence is the silence of a partition peer after which a node reports to the controller.
-	suspicionSilence = 3 * time.Second
+	// peerSilenceThreshold is the silence of a partition peer after which a node reports to the controller.
+	peerSilenceThreshold = 3 * time.Second
 	// maxDepartedNodes bounds the entries that record removed, replaced and lost nodes.
 	maxDepartedNodes = 256
 )
@@ -40,7 +40,7 @@ func NeedsAdmission(r *ring.Ring, node ring.Node) bool {
 // HasSilentPeer reports whether a node with these replicas should report to the controller.
 func HasSilentPeer(replicas []ring.ReplicaStatus) bool {
 	return slices.ContainsFunc(replicas, func(status ring.ReplicaStatus) bool {
-		return slices.Max(status.PeerSilence[:]) >= suspicionSilence
+		return slices.Max(status.PeerSilence[:]) >= peerSilenceThreshold
 	})
 }
 
@@ -48,7 +48,7 @@ func HasSilentPeer(replicas []ring.ReplicaStatus) bool {
 func HasConnectedPeer(replicas []ring.ReplicaStatus) bool {
 	return slices.ContainsFunc(replicas, func(status ring.ReplicaStatus) bool {
 		// The least silence is that of the replica itself.
-		return slices.Sorted(slices.Values(status.PeerSilence[:]))[1] < suspicionSilence
+		return slices.Sorted(slices.Values(status.PeerSilence[:]))[1] < peerSilenceThreshold
 	})
 }
 

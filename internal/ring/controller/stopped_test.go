@@ -54,7 +54,7 @@ func TestStoppedMajorityIsRetiredOnceItsObjectsArePublished(t *testing.T) {
 }
 
 func TestUnusableMarkersRetireNothing(t *testing.T) {
-	for name, spoil := range map[string]func(*fakeNode){
+	for name, invalidate := range map[string]func(*fakeNode){
 		"not caught up": func(node *fakeNode) { clear(node.stop.Markers) },
 		"T1 superseded": func(node *fakeNode) {
 			for _, marker := range node.stop.Markers {
@@ -72,7 +72,7 @@ func TestUnusableMarkersRetireNothing(t *testing.T) {
 			c := startSettledCluster(t, 3)
 			c.stopWithMarkers(0, 1, 2)
 			c.addNodes(3)
-			c.editStop = spoil
+			c.editStop = invalidate
 			c.assertFirstPlacementStaysLive()
 		})
 	}

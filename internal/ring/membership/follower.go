@@ -14,7 +14,7 @@ const (
 	// A node reports to the controller at these intervals while it needs admission, and while it has a silent peer.
 	minAdmissionInterval = 50 * time.Millisecond
 	maxAdmissionInterval = time.Second
-	suspicionInterval    = 2 * time.Second
+	reportInterval       = 2 * time.Second
 	// resignationPeriod lets another node acquire the lease after this one has resigned.
 	resignationPeriod = 2 * controller.LeaseDuration
 )
@@ -41,7 +41,7 @@ func (f *follower) run(ctx context.Context) {
 		if f.ringFormatFault.getError() != nil {
 			_ = f.Refresh(ctx) // It ends the fault if the ring is readable again.
 		}
-		delay := suspicionInterval
+		delay := reportInterval
 		needsAdmission := controller.NeedsAdmission(f.Current(), f.config.Node)
 		if needsAdmission {
 			delay = admissionBackoff.Next()

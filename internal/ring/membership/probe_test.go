@@ -54,10 +54,10 @@ func TestPeersMustReachThisProcessAtItsAdvertisedAddress(t *testing.T) {
 
 func TestPeerNoticesANodeThatCallsItAndAcceptsNoConnection(t *testing.T) {
 	members := ringtest.NewNodes(2)
-	blocked, witness := startProbedNode(t, members[0], "blocked"), startProbedNode(t, members[1], "witness")
+	blocked, observer := startProbedNode(t, members[0], "blocked"), startProbedNode(t, members[1], "observer")
 	blocked.server.Close()
-	waittest.WaitUntil(t, time.Minute, "the witness reports the block", func() bool {
-		blocked.requestProbes(t.Context(), []ring.Node{witness.self})
-		return witness.probeFailures.IsBlocked(blocked.self.ID)
+	waittest.WaitUntil(t, time.Minute, "the observer reports the block", func() bool {
+		blocked.requestProbes(t.Context(), []ring.Node{observer.self})
+		return observer.probeFailures.IsBlocked(blocked.self.ID)
 	})
 }

@@ -133,8 +133,8 @@ func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
 	// the first segments of hundreds of uploads that start together.
 	manager := b.distributor.config.Memory
 	classBytes, waiterCount := manager.GetUsage(memory.PushBody)
-	isScarce := waiterCount > 0 || b.receivedBytes == 0 && classBytes > manager.GetGuaranteedBytes(memory.PushBody)
-	if b.reservation.GetBytes() >= totalBytes || !isScarce && b.reservation.TryGrow(totalBytes) {
+	isContended := waiterCount > 0 || b.receivedBytes == 0 && classBytes > manager.GetGuaranteedBytes(memory.PushBody)
+	if b.reservation.GetBytes() >= totalBytes || !isContended && b.reservation.TryGrow(totalBytes) {
 		b.releaseOverflow()
 		return nil
 	}
