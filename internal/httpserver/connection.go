@@ -107,9 +107,6 @@ func (c *connection) Close() error {
 type trackedBody struct {
 	io.ReadCloser
 	connection *connection
-	request    *trackedRequest
-	// unreadBytes is negative if the length is unknown.
-	unreadBytes int64
 	// byteCount is the amount read since the last progress.
 	byteCount int
 }
@@ -125,9 +122,6 @@ func (b *trackedBody) Read(buffer []byte) (int, error) {
 	b.byteCount += count
 	if count > 0 {
 		b.connection.resetHead(0)
-	}
-	if b.unreadBytes -= int64(count); b.unreadBytes == 0 || err != nil {
-		b.request.releaseBodyWeight()
 	}
 	return count, err
 }

@@ -15,10 +15,9 @@ import (
 const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 2 * time.Minute
-	// HTTP/2 clients assume maxStreamCount until they have the server's settings.
-	maxStreamCount = 100
-	// streamWindowBytes is what an HTTP/2 upload carries in one round trip, and what net/http buffers of an unread body.
-	streamWindowBytes = 512 << 10
+	// HTTP/2 clients assume these values until they have the server's settings.
+	maxStreamCount    = 100
+	streamWindowBytes = 64 << 10
 	// maxFrameBytes is the smallest that HTTP/2 allows. Each connection keeps a buffer for its largest frame.
 	maxFrameBytes = 16 << 10
 	// shutdownTimeout is how long requests in progress may take once the server stops.

@@ -16,8 +16,8 @@ const (
 	headBytesPerWeight = 16 << 10
 	// headerOverheadBytes approximates the memory of a parsed header besides its text.
 	headerOverheadBytes = 64
-	// An HTTP/2 request counts once for each bodyBytesPerWeight that net/http may buffer, until its body is read.
-	bodyBytesPerWeight = 64 << 10
+	// streamExemptBytes covers the unread body of an HTTP/2 stream, with its framing.
+	streamExemptBytes = 2 * streamWindowBytes
 	// The last 1/protectedDivisor of the limit is for the tenants that have less than 1/protectedDivisor of what is free.
 	protectedDivisor = 8
 )
@@ -25,8 +25,7 @@ const (
 // trackedRequest is a request that counts toward the limit of its listener. It belongs to the goroutine of its handler.
 type trackedRequest struct {
 	connection *connection
-	// bodyWeight is the part of weight that ends with the body.
-	weight, bodyWeight int64
+	weight     int64
 	// exemptBytes is its part of headCounter.exemptBytes.
 	exemptBytes int64
 	// tenant is empty until AdmitTenant has charged the request.
@@ -52,8 +51,6 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 			// The connection reads nothing but the body until the handler returns.
 			state.exemptBytes = math.MaxInt32
 		} else {
-			state.bodyWeight = getBodyWeight(request.ContentLength)
-			state.weight += state.bodyWeight
 			writer = &trackedWriter{ResponseWriter: writer, connection: current}
 		}
 		current.resetHead(state.exemptBytes)
@@ -67,7 +64,7 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 				err = fmt.Errorf("this node's memory and open files suffice for %d concurrent WebSockets", limit)
 			}
 		} else {
-			defer func() { current.addRequestWeight(-state.weight) }()
+			defer current.addRequestWeight(-state.weight)
 			err = current.admitRequest(request, state.weight)
 			if listener.isClientWaiting.Load() {
 				writer.Header().Set("Connection", "close")
@@ -78,7 +75,7 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 		} else {
 			// The server inspects the type of the original request's body.
 			tracked := request.WithContext(context.WithValue(request.Context(), requestKey{}, state))
-			tracked.Body = &trackedBody{ReadCloser: request.Body, connection: current, request: state, unreadBytes: request.ContentLength}
+			tracked.Body = &trackedBody{ReadCloser: request.Body, connection: current}
 			handler.ServeHTTP(writer, tracked)
 		}
 		if stream, isStream := writer.(*trackedWriter); isStream && state.tenant == "" {
@@ -105,13 +102,6 @@ func measureHead(request *http.Request) int64 {
 		}
 	}
 	return int64(size)
-}
-
-func getBodyWeight(contentLength int64) int64 {
-	if contentLength < 0 {
-		contentLength = streamWindowBytes
-	}
-	return (min(contentLength, streamWindowBytes) - 1) / bodyBytesPerWeight
 }
 
 // isOperatorPath reports whether path is for probes and operators, who need an answer most when a node is full. Without a
@@ -180,10 +170,8 @@ func AdmitTenant(ctx context.Context, tenant string) error {
 	if err := listener.checkProtectedPart(tenant, request.weight); err != nil {
 		return err
 	}
-	// The factor of 2 covers the framing.
-	unreadBytes := 2 * (1 + request.bodyWeight) * bodyBytesPerWeight
-	request.exemptBytes += unreadBytes
-	request.connection.resetHead(unreadBytes)
+	request.exemptBytes += streamExemptBytes
+	request.connection.resetHead(streamExemptBytes)
 	request.connection.updateHead(func(head *headCounter) { head.hasTenant = true })
 	return nil
 }
@@ -201,17 +189,6 @@ func (l *limitedListener) checkProtectedPart(tenant string, weight int64) error 
 			l.maxByMemory, tenant, heldWeight)
 	}
 	return nil
-}
-
-func (r *trackedRequest) releaseBodyWeight() {
-	if r.bodyWeight == 0 {
-		return
-	}
-	r.connection.addRequestWeight(-r.bodyWeight)
-	if r.tenant != "" {
-		r.connection.listener.tryAddTenantWeight(r.tenant, -r.bodyWeight, math.MaxInt64)
-	}
-	r.weight, r.bodyWeight = r.weight-r.bodyWeight, 0
 }
 
 func (r *trackedRequest) release() {
