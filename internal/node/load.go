@@ -33,8 +33,10 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 		},
 		IsReady:       func() bool { return s.checkReadinessIgnoringSpeed() == nil },
 		ListNeighbors: func() []model.Peer { return listNeighbors(s.rings.Current(), self.ID) },
+		GetRing:       s.rings.Current,
 		SendProbe: func(target model.Peer, done func(error)) {
-			s.client.Send(target, transport.MethodProbeLoad, loadProbeTimeout, func(_ []byte, err error) { done(err) })
+			method := transport.Method{ID: transport.MethodProbeLoad.ID, Class: s.client.SelectProbeClass(target)}
+			s.client.Send(target, method, loadProbeTimeout, func(_ []byte, err error) { done(err) })
 		},
 		PublishReport: s.server.SetLoadReport, Logger: s.logger,
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/ring"
 	"ringlog/internal/wait"
 )
 
@@ -42,7 +43,7 @@ const (
 	maxOutlierTime = 160 * time.Second
 )
 
-// MonitorConfig configures a Monitor. All fields are required.
+// MonitorConfig configures a Monitor. All fields but GetRing are required.
 type MonitorConfig struct {
 	Self  model.Peer
 	Table *Nodes
@@ -55,6 +56,8 @@ type MonitorConfig struct {
 	IsReady func() bool
 	// ListNeighbors returns a few nodes with which this one exchanges messages anyway.
 	ListNeighbors func() []model.Peer
+	// GetRing is ring.Provider.Current.
+	GetRing func() *ring.Ring
 	// SendProbe sends a request that is answered at once. It does not block, and calls done exactly once.
 	SendProbe func(target model.Peer, done func(err error))
 	// PublishReport is transport.Server.SetLoadReport.
@@ -207,7 +210,11 @@ func (m *Monitor) summarizePeers() (summary peerSummary) {
 func (m *Monitor) probePeers(outliers []model.Peer) {
 	table := m.config.Table
 	var roundTrips []time.Duration
-	for _, neighbor := range m.config.ListNeighbors() {
+	neighbors := m.config.ListNeighbors()
+	if m.config.GetRing != nil && m.config.GetRing() != nil {
+		m.updateZoneOutages(m.config.GetRing(), neighbors)
+	}
+	for _, neighbor := range neighbors {
 		if table.getReachability(neighbor) != Unreachable {
 			roundTrips = append(roundTrips, table.copyState(neighbor).roundTrip)
 			table.startProbe(neighbor, 0)

@@ -48,6 +48,8 @@ type Table[Target comparable] struct {
 	getReachability func(Target) Condition
 	// ownRoundTrip is the median over this node's neighbors, in nanoseconds.
 	ownRoundTrip atomic.Int64
+	// inZoneOutage holds nil or an immutable set.
+	inZoneOutage atomic.Pointer[map[Target]bool]
 
 	mutex     sync.Mutex
 	targets   map[Target]*targetState
@@ -94,7 +96,11 @@ func NewNodes(isHealthy func(model.Peer) bool) *Nodes {
 // GetCondition returns the present condition of target.
 func (t *Table[Target]) GetCondition(target Target) Condition {
 	condition, state, now := t.getReachability(target), t.copyState(target), time.Now()
-	if load, _ := state.getLoad(now); load.IsOutlier || now.Before(state.ejectionEnd) || t.isSilent(state, now) {
+	load, isRecent := state.getLoad(now)
+	if !isRecent && t.isInZoneOutage(target) {
+		return Unreachable
+	}
+	if load.IsOutlier || now.Before(state.ejectionEnd) || t.isSilent(state, now) {
 		return max(condition, Avoided)
 	}
 	if now.Before(state.slowUntil) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,7 @@ type ClientConfig struct {
 type Client struct {
 	config          ClientConfig
 	openConnections prometheus.Gauge
+	newLinks        *prometheus.CounterVec
 	failures        prometheus.Counter
 	queueRefusals   prometheus.Counter
 	crossZoneBytes  prometheus.Counter
@@ -89,6 +91,8 @@ func NewClient(config ClientConfig) *Client {
 		links:  map[linkKey]*link{},
 		openConnections: metrics.NewGauge(prometheus.GaugeOpts{
 			Name: "ringlog_rpc_connections", Help: "Open outgoing RPC connections."}),
+		newLinks: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "ringlog_rpc_new_connections_total", Help: "Outgoing RPC connections without reconnections, by the ID of the first method."}, []string{"method"}),
 		failures: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_rpc_connection_failures_total", Help: "Outgoing RPC connections that failed or could not be opened."}),
 		queueRefusals: metrics.NewCounter(prometheus.CounterOpts{
@@ -160,7 +164,7 @@ func (c *Client) IsHealthy(peer model.Peer) bool {
 	defer c.mutex.RUnlock()
 	for class := range classCount {
 		if l := c.links[linkKey{peer, class}]; l != nil && l.isUnhealthy.Load() {
-			l.wasUsed.Store(true) // Keep probing while callers avoid the peer.
+			l.markUsed() // Keep probing while callers avoid the peer.
 			return false
 		}
 	}
@@ -210,6 +214,24 @@ func (c *Client) CallWhileHealthy(ctx context.Context, peer model.Peer, call fun
 	return err
 }
 
+// Connect begins to open the connection to peer that method uses, or marks it as used. It does not block.
+func (c *Client) Connect(peer model.Peer, method Method) {
+	_, _ = c.getLink(peer, method) // It fails only after Close.
+}
+
+// SelectProbeClass returns ClassControl, unless that would need a handshake with peer beside that of a new connection of another class.
+// Such a connection has no backlog, and is often the very reason for which a call is late.
+func (c *Client) SelectProbeClass(peer model.Peer) Class {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for class := range classCount {
+		if l := c.links[linkKey{peer, class}]; l != nil && (class == ClassControl || time.Since(l.creationTime) < dialTimeout) {
+			return class
+		}
+	}
+	return ClassControl
+}
+
 // IsConnected reports whether a request of class would go to peer without first waiting for a new connection.
 func (c *Client) IsConnected(peer model.Peer, class Class) bool {
 	c.mutex.RLock()
@@ -229,7 +251,7 @@ func (c *Client) startRequest(r *request, parts [][]byte) (spaceAvailable <-chan
 		local.serveLocal(r, parts)
 		return nil
 	}
-	l, err := c.getLink(linkKey{r.peer, r.method.Class})
+	l, err := c.getLink(r.peer, r.method)
 	if err == nil {
 		spaceAvailable, err = l.send(r, parts)
 	}
@@ -248,11 +270,12 @@ func (c *Client) countPayloadBytes(peer model.Peer, byteCount int) {
 }
 
 // getLink marks the link as used while it holds mutex, so removeIdleLinks keeps it for another IdleTimeout.
-func (c *Client) getLink(key linkKey) (*link, error) {
+func (c *Client) getLink(peer model.Peer, method Method) (*link, error) {
+	key := linkKey{peer, method.Class}
 	c.mutex.RLock()
 	l := c.links[key]
 	if l != nil {
-		l.wasUsed.Store(true)
+		l.markUsed()
 		c.mutex.RUnlock()
 		return l, nil
 	}
@@ -265,8 +288,9 @@ func (c *Client) getLink(key linkKey) (*link, error) {
 	if l = c.links[key]; l == nil {
 		l = newLink(c, key)
 		c.links[key] = l
+		c.newLinks.WithLabelValues(strconv.Itoa(int(method.ID))).Inc()
 	}
-	l.wasUsed.Store(true)
+	l.markUsed()
 	return l, nil
 }
 

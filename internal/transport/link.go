@@ -34,9 +34,10 @@ type link struct {
 	client *Client
 	key    linkKey
 	close  context.CancelFunc
-	// wasUsed is cleared by each idle check.
-	wasUsed     atomic.Bool
-	isUnhealthy atomic.Bool
+	creationTime time.Time
+	// wasUsed is cleared by each idle check, and wasUsedSinceFailure by each failure.
+	wasUsed, wasUsedSinceFailure atomic.Bool
+	isUnhealthy                  atomic.Bool
 	// isEstablished is set from the end of a handshake until that connection fails.
 	isEstablished atomic.Bool
 	// hasReceived is cleared by each watchdog tick.
@@ -76,6 +77,7 @@ type clientConnection struct {
 func newLink(client *Client, key linkKey) *link {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	l := &link{client: client, key: key, pending: map[uint64]*request{}, reconnectSignal: wait.NewSignal(), close: func() { cancel(errClientClosed) }}
+	l.creationTime = time.Now()
 	go l.maintainConnection(ctx, l.openConnection(ctx))
 	return l
 }
@@ -141,6 +143,7 @@ func (l *link) openConnection(ctx context.Context) *clientConnection {
 
 func (l *link) maintainConnection(ctx context.Context, c *clientConnection) {
 	backoff := wait.Backoff{Min: minReconnectDelay, Max: maxReconnectDelay}
+	lastUseTime := time.Now()
 	for {
 		c.fail(l.runConnection(c))
 		err := context.Cause(c.ctx)
@@ -148,10 +151,16 @@ func (l *link) maintainConnection(ctx context.Context, c *clientConnection) {
 			l.client.failures.Inc()
 			if l.markUnhealthy(err) {
 				backoff.Reset()
+				lastUseTime = time.Now()
 			}
 		}
 		delayEnded := make(chan struct{})
 		l.closeConnection(c, err, delayEnded)
+		if l.wasUsedSinceFailure.Swap(false) {
+			lastUseTime = time.Now()
+		} else if time.Since(lastUseTime) >= failedIdleTimeout {
+			l.client.removeExcessFailedLink(l)
+		}
 		if !wait.SleepInterruptibly(ctx, backoff.NextWithJitter(), l.reconnectSignal) {
 			close(delayEnded)
 			return

@@ -24,6 +24,7 @@ var (
 var (
 	MethodForwardPush    = Method{ID: 300, Class: ClassWrite}   // an undecoded push, its result
 	MethodRenewRateLease = Method{ID: 301, Class: ClassControl} // a distributor's demand, its share of a tenant's rate
+	MethodRelayPush      = Method{ID: 302, Class: ClassWrite}   // a node's ID and a request of MethodForwardPush for it, its result
 )
 
 // The IDs of query tasks. A wire.Procedure gives each its types and ClassQuery.

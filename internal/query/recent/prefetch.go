@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
+	"ringlog/internal/peer"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/placement"
 	"ringlog/internal/recovery"
@@ -28,7 +29,9 @@ type prefetchRequest map[string]int64
 // PrefetchObjects implements catalog.Peers.
 func (s *Service) PrefetchObjects(ctx context.Context, objects []catalog.Object) {
 	workers := placement.GetWorkers(s.config.Rings.Current(), objects[0].Section.Tenant)
-	isHealthy := func(index int) bool { return s.config.Client.IsHealthy(workers.Nodes[index].GetPeer()) }
+	isHealthy := func(index int) bool {
+		return s.config.Peers.GetCondition(workers.Nodes[index].GetPeer()) != peer.Unreachable
+	}
 	requests := map[model.Peer]prefetchRequest{}
 	for _, object := range objects {
 		if index := workers.FindFirst(object.GetPlacementKey(), isHealthy); index >= 0 {

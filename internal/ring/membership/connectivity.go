@@ -24,6 +24,7 @@ const (
 	blockedCheckCount = 3
 	// connectivityPeerCount is the number of random nodes that one check asks.
 	connectivityPeerCount = 6
+	maxPeerReuseCount     = 10
 )
 
 var errNoOutboundRPC = errors.New("the ring controller reaches this node, but this node opens no RPC connection to it or to other peers")
@@ -37,6 +38,20 @@ type connectivityDetector struct {
 	// pollCount is the argument of the previous call of observeCheck, and wasUnanswered reports that no peer answered then.
 	pollCount     uint64
 	wasUnanswered bool
+	// peers is the last result of selectPeers. It was drawn from ringVersion, and reuseCount checks have reused it.
+	peers       []ring.Node
+	ringVersion uint64
+	reuseCount  int
+}
+
+// selectPeers is selectConnectivityPeers, but repeats a result while nobody answers. The nodes of a zone that is cut off would
+// otherwise soon dial every other node.
+func (d *connectivityDetector) selectPeers(current *ring.Ring, self ring.Node, poller *ring.Node) []ring.Node {
+	hasPoller := poller == nil || slices.ContainsFunc(d.peers, func(other ring.Node) bool { return other.GetPeer() == poller.GetPeer() })
+	if d.reuseCount++; !d.wasUnanswered || !hasPoller || d.reuseCount > maxPeerReuseCount || d.ringVersion != current.Version {
+		d.peers, d.reuseCount, d.ringVersion = selectConnectivityPeers(current, self, poller), 0, current.Version
+	}
+	return d.peers
 }
 
 // observeCheck takes the results of requestProbes, and that of Service.GetRemotePollCount from before. A check that
@@ -148,7 +163,7 @@ func (c *Connectivity) checkConnectivity(ctx context.Context, detector *connecti
 	}
 	results, pollCount := []probeResult{{isReached: true}}, c.rings.GetRemotePollCount()
 	if detector.getFault() != nil || !controller.HasConnectedPeer(c.rings.config.GetStatuses()) {
-		results = c.collectProbeResults(ctx, selectConnectivityPeers(current, c.self, c.rings.GetLastPoller()))
+		results = c.collectProbeResults(ctx, detector.selectPeers(current, c.self, c.rings.GetLastPoller()))
 	}
 	detector.observeProbes(c.self.Zone, results, pollCount)
 	if ctx.Err() == nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -84,6 +85,7 @@ type Distributor struct {
 	// renewals holds the tenants whose lease is due for renewal.
 	renewals chan *tenantState
 
+	relayGroups                       atomic.Pointer[relayGroups]
 	partitions                        *peer.Table[ring.Partition]
 	forwardLatency, appendLatency     peer.Latency
 	forwardHedgeDelay, refreshTimeout time.Duration
@@ -105,16 +107,21 @@ func New(config Config) *Distributor {
 	d.partitions = peer.NewTable(d.getReachability)
 	d.metrics = newMetrics(d)
 	config.Server.Handle(transport.MethodForwardPush, d.serveForward)
+	config.Server.Handle(transport.MethodRelayPush, d.serveRelay)
 	transport.HandleTyped(config.Server, transport.MethodRenewRateLease, d.serveRenewal)
 	return d
 }
 
-// Run renews leases and discards the state of idle tenants until ctx is canceled.
+// Run renews leases, keeps the connections of relays open, and discards the state of idle tenants until ctx is canceled.
 func (d *Distributor) Run(ctx context.Context) error {
 	sweep := time.NewTicker(sweepInterval)
 	defer sweep.Stop()
-	for {
+	connect := time.Tick(connectionCycle / connectionStepCount)
+	for connectionStep := 0; ; {
 		select {
+		case <-connect:
+			d.connectNextHops(connectionStep)
+			connectionStep++
 		case state := <-d.renewals:
 			d.renewLeases(state)
 			wait.Sleep(ctx, renewalInterval)

@@ -19,8 +19,7 @@ import (
 const (
 	// minForwardHedgeDelay is the least time that a forwarded push gets before this node processes it too.
 	minForwardHedgeDelay = 100 * time.Millisecond
-	// connectTime is added if the push needs a new connection, as most do in a large cluster. A hedge would open three
-	// more, to the replicas.
+	// connectTime is added if the push needs a new connection. A hedge would open three more, to the replicas.
 	connectTime = 100 * time.Millisecond
 )
 
@@ -28,19 +27,20 @@ const (
 // success is the result. Both attempts have the same arrival time, so they store identical entries.
 func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob) (push.Rejection, error) {
 	d.metrics.forwards.Inc()
+	nextHop := d.selectNextHop(target, j)
 	request := peer.Request[model.Peer]{
-		Targets: []model.Peer{target, d.config.Server.GetPeer()}, Acceptable: peer.Slow,
+		Targets: []model.Peer{nextHop, d.config.Server.GetPeer()}, Acceptable: peer.Slow,
 		Latency: &d.forwardLatency, MinHedgeDelay: d.forwardHedgeDelay, SizeTime: getSizeTime(j.estimateRawBytes()),
 		IsRetryable: func(err error) bool { return !isFinal(status.GetCode(err)) },
 	}
-	if !d.config.Client.IsConnected(target, transport.MethodForwardPush.Class) {
+	if !d.config.Client.IsConnected(nextHop, transport.MethodForwardPush.Class) {
 		request.MinHedgeDelay += connectTime
 	}
 	remote := forwardResponse{Code: status.Unavailable}
 	var localError error
 	rejection, err := peer.Call(ctx, d.config.Peers, request, func(ctx context.Context, index int) (rejection push.Rejection, _ error) {
 		if index == 0 {
-			remote = d.callDistributor(ctx, target, j)
+			remote = d.callDistributor(ctx, nextHop, target, j)
 			return remote.getResult()
 		}
 		d.metrics.hedges.Inc()
@@ -72,15 +72,19 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 
 // callDistributor forwards the push, and adopts what the response says about the tenant. This node can then refuse the
 // tenant's next pushes, or treat them as a burst, without forwarding them.
-func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j *pushJob) (response forwardResponse) {
+func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model.Peer, j *pushJob) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
 		SettingsVersion: d.getSettingsVersion(), Batching: j.batching, Mapping: j.request.Mapping,
 	})
 	var payload []byte
 	if err == nil {
-		method := transport.MethodForwardPush.WithBatching(j.batching != quorum.NotBatched)
-		payload, err = d.config.Client.Call(ctx, target, method, binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
+		method, prefix := transport.MethodForwardPush, []byte(nil)
+		if nextHop != target {
+			method, prefix = transport.MethodRelayPush, []byte(target.ID+relaySeparator)
+		}
+		prefix = binary.LittleEndian.AppendUint16(prefix, uint16(len(header)))
+		payload, err = d.config.Client.Call(ctx, nextHop, method.WithBatching(j.batching != quorum.NotBatched), prefix, header, j.request.Body)
 	}
 	if err == nil {
 		err = transport.Unmarshal(payload, &response)
