@@ -31,9 +31,9 @@ var errPeerSilent = fmt.Errorf("no reply for %v", disconnectTicks*watchdogInterv
 
 // link keeps one connection of one class to one peer, and reconnects until it is closed.
 type link struct {
-	client *Client
-	key    linkKey
-	close  context.CancelFunc
+	client       *Client
+	key          linkKey
+	close        context.CancelFunc
 	creationTime time.Time
 	// wasUsed is cleared by each idle check, and wasUsedSinceFailure by each failure.
 	wasUsed, wasUsedSinceFailure atomic.Bool

@@ -18,7 +18,9 @@ The cost is that the largest tenant's query can restart until its timeout while 
 
 Lists of records take the class or the pool, whichever is free first, which gives them four times the room. A list beyond the capacity still runs alone.
 
-`net/http` has one window size for all HTTP/2 streams. It grew eightfold, so a request counts up to eight times until its body is read. That keeps the
-bound on buffered bytes, and lowers one tenant's concurrent unread uploads on a node of 256 MiB from 1,536 to 192.
+`net/http` has one window size for all HTTP/2 streams. In ae82d364 it grew eightfold, and a request counted up to eight times until its body was read. That kept the
+bound on buffered bytes, but lowered one tenant's concurrent unread uploads on a node of 256 MiB from 1,536 to 192, and the weight of refused requests closed
+connections. It was reverted: every client near the node paid for the distant ones. A window that grows only while a handler reads would keep both,
+and `net/http` has none.
 
 A reply with a very long line is now reserved when it arrives. That does not remove its copies, so that issue stays open, with the one of publishing.
