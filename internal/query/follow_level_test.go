@@ -91,3 +91,19 @@ func TestI1FollowerPassesAResendWithItsFirstLevel(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerReportsAResendWhoseFirstLevelIsUnreadable(t *testing.T) {
+	f := newFollowTest(t)
+	pushCopy := func(partition int, level model.Level) {
+		entry := model.Entry{Timestamp: testStart + 100, Line: []byte("100"), Arrival: f.arrival + f.getArrivalOffset(), Level: level}
+		f.pushRuns(partition, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{entry}})
+	}
+	pushCopy(0, model.LevelInfo)
+	f.flushAll(0)
+	f.request.TimeRange.Min = testStart + 101 // The backlog is empty.
+	f.openFollower()
+	defer f.failLevel0Reads()()
+	pushCopy(1, model.LevelError)
+	f.pushLine(1, f.getArrivalOffset(), 99)
+	f.requireLines("100?", "99")
+}

@@ -24,3 +24,8 @@ The command reads the base version itself, since a node that is paused before it
 still runs, a refusal only shows a concurrent change, so it retries. Other HTTP clients get the node's version unless they send the header.
 
 New tokens need no order: nobody has the credential of a late one. Revocations are final.
+
+## Cost
+
+`experiments/onboarding` with 7,500 tenants and a 20 ms bucket, in three alternating runs of 5 s: 117, 125 and 126 calls a second before, and 128, 126 and 117
+after. Another tenant's push p99 was 5 to 6 ms before, and 8 to 12 ms after.
