@@ -75,7 +75,7 @@ func (f *messageFiller) fillStruct(value reflect.Value) {
 		if !field.IsExported() || key == "-" {
 			continue
 		}
-		if key == "" && options.Tag.Get("cbor") != ",toarray" {
+		if key == "" && !field.Anonymous && options.Tag.Get("cbor") != ",toarray" {
 			f.t.Errorf("field %s of %s has no explicit key", field.Name, value.Type())
 		}
 		f.fillValue(fieldValue)

@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"ringlog/internal/admin"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
@@ -20,7 +20,7 @@ import (
 // noticesResponse holds the IDs of a node's notices.
 type noticesResponse struct {
 	IDs map[model.PartitionID]model.IDSet `cbor:"1,keyasint"`
-	inSyncResponse
+	broadcast.InSyncResponse
 }
 
 const loadSampleDuration = 200 * time.Millisecond
@@ -56,6 +56,16 @@ func (s *services) registerIngesterMethods(server *transport.Server) {
 		inSync := s.newInSyncResponse()
 		return transport.Marshal(noticesResponse{s.getNoticeIDs(), inSync})
 	})
+}
+
+func (s *services) newInSyncResponse() broadcast.InSyncResponse {
+	response := broadcast.InSyncResponse{InSyncGenerations: map[model.PartitionID]uint64{}}
+	for _, replica := range s.getReplicaStatuses() {
+		if replica.Ready && replica.IsInSync {
+			response.InSyncGenerations[replica.Partition] = replica.Generation
+		}
+	}
+	return response
 }
 
 // measureCPULoad returns the utilization of the cores during loadSampleDuration, from 0 to 1. It is only for display.
@@ -98,7 +108,7 @@ func (s *services) FlushCluster(ctx context.Context) (admin.FlushResult, error) 
 
 // flushReplicas succeeds if a quorum of each partition flushes. A rebuilt ring does not name the partitions that absent nodes hold.
 func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin.FlushResult, error) {
-	responses, failures := s.callReplicas(ctx, current, transport.MethodFlush)
+	responses, failures := broadcast.CallReplicas(ctx, s.client, current, transport.MethodFlush)
 	result := admin.FlushResult{FlushedNodeCount: len(responses), SkippedNodes: map[model.NodeID]string{}}
 	for id, err := range failures {
 		result.SkippedNodes[id] = err.Error()
@@ -106,7 +116,7 @@ func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin
 	if err := current.CheckReadable(); err != nil {
 		return result, status.Errorf(status.Unavailable, "cannot confirm the flush: %w", err)
 	}
-	return result, checkQuorums(ctx, current, responses, failures, "flushed", s.rings.CheckLatestStart)
+	return result, broadcast.CheckQuorums(ctx, current, responses, failures, "flushed", s.rings.CheckLatestStart)
 }
 
 // Compact implements api.Node. It flushes first, since only published lines can expire.
@@ -116,9 +126,4 @@ func (s *services) Compact(ctx context.Context, deletionDelay time.Duration) err
 	}
 	_, flushError := s.FlushCluster(ctx)
 	return errors.Join(s.compactor.CompactAll(ctx, deletionDelay), s.erasure.SweepAll(ctx, deletionDelay), flushError)
-}
-
-// getReplicaNodes returns the nodes that are a replica of any partition.
-func getReplicaNodes(current *ring.Ring) []ring.Node {
-	return slices.DeleteFunc(slices.Clone(current.Nodes), func(node ring.Node) bool { return len(current.GetNodePartitions(node.ID)) == 0 })
 }

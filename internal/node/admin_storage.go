@@ -7,6 +7,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/repair"
 	"ringlog/internal/storage/verify"
@@ -61,7 +62,7 @@ func (s *services) FindDamagedObject(ctx context.Context, key string) (*repair.D
 func (s *services) listNotices(ctx context.Context) (map[model.PartitionID]model.IDSet, error) {
 	var responses map[model.NodeID][]byte
 	if current := s.rings.Current(); current != nil {
-		responses, _ = s.callNodes(ctx, getReplicaNodes(current), transport.MethodListNotices)
+		responses, _ = broadcast.CallNodes(ctx, s.client, broadcast.GetReplicaNodes(current), transport.MethodListNotices)
 	}
 	return mergeNotices(responses)
 }

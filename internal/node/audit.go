@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/audit"
 	"ringlog/internal/model"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/transport"
 )
 
@@ -19,8 +20,8 @@ func (s *services) registerAuditMethod(server *transport.Server) {
 }
 
 func (s *services) saveAuditEntries(ctx context.Context) (failedNodes []model.NodeID) {
-	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, broadcast.CollectionTimeout)
 	defer cancel()
-	_, failures := s.callNodes(ctx, s.listRequestNodes(), transport.MethodSaveAuditEntries)
+	_, failures := broadcast.CallNodes(ctx, s.client, s.listRequestNodes(), transport.MethodSaveAuditEntries)
 	return slices.Sorted(maps.Keys(failures))
 }

@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/admin"
 	"ringlog/internal/catalog"
 	"ringlog/internal/module"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
@@ -52,8 +53,8 @@ func (s *services) PublishCluster(ctx context.Context) error {
 // listNoticesOfQuorums is listNotices, but fails unless a quorum of each partition answers.
 func (s *services) listNoticesOfQuorums(ctx context.Context) (catalog.Level0Set, error) {
 	current := s.rings.Current()
-	responses, failures := s.callReplicas(ctx, current, transport.MethodListNotices)
-	if err := checkQuorums(ctx, current, responses, failures, "listed its flushed objects", s.rings.CheckLatestStart); err != nil {
+	responses, failures := broadcast.CallReplicas(ctx, s.client, current, transport.MethodListNotices)
+	if err := broadcast.CheckQuorums(ctx, current, responses, failures, "listed its flushed objects", s.rings.CheckLatestStart); err != nil {
 		return nil, err
 	}
 	return mergeNotices(responses)

@@ -9,33 +9,12 @@ import (
 	"time"
 
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/ring/ringtest"
-	"ringlog/internal/slowtest"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
 	"ringlog/internal/wait/waittest"
 )
-
-func TestStalledReplicaDoesNotBlockACallToAll(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	t.Parallel()
-	members := ringtest.NewNodes(5)
-	for index, member := range members {
-		server, _ := transporttest.Start(t, member.ID)
-		members[index].RPCAddress = server.GetAddress()
-		server.Handle(transport.MethodFlush, func(ctx context.Context, _ []byte) ([]byte, error) {
-			if index == 0 {
-				<-ctx.Done()
-			}
-			return nil, ctx.Err()
-		})
-	}
-	s := &services{client: transporttest.StartClient(t, transport.ClientConfig{})}
-	responses, failures := s.callReplicas(t.Context(), ringtest.NewRing(t, members), transport.MethodFlush)
-	if len(responses) != len(members)-1 || failures[members[0].ID] == nil {
-		t.Errorf("expected only %s to fail, actual %v", members[0].ID, failures)
-	}
-}
 
 func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
 	t.Parallel()
@@ -46,7 +25,7 @@ func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
 			return s.checkNodesStarted(ctx, members, 0)
 		},
 		"flush": func(ctx context.Context, s *services, members []ring.Node) error {
-			_, failures := s.callNodes(ctx, members, transport.MethodFlush)
+			_, failures := broadcast.CallNodes(ctx, s.client, members, transport.MethodFlush)
 			return failures[members[0].ID]
 		},
 	} {

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/placement"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
@@ -144,7 +145,7 @@ func (s *services) DropNotices(ctx context.Context) {
 	if current == nil {
 		return
 	}
-	_, failures := s.callReplicas(ctx, current, transport.MethodPublish)
+	_, failures := broadcast.CallReplicas(ctx, s.client, current, transport.MethodPublish)
 	for id, err := range failures {
 		s.logger.Warn("compacting although a node did not publish", "peer", id, "error", err)
 	}

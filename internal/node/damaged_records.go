@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/transport"
 )
 
@@ -27,7 +28,7 @@ func (s *services) AbandonDamagedRecords(ctx context.Context, id model.Partition
 	}
 	var hasAbandoned atomic.Bool
 	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentCalls)
+	calls.SetLimit(broadcast.MaxConcurrentCalls)
 	for _, member := range nodes {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, abandonRecordsTimeout)

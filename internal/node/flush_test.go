@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
@@ -66,7 +67,7 @@ func TestOneReplicaIsAQuorumOnlyIfItIsInSyncAndLatest(t *testing.T) {
 		if test.isLost {
 			current = ringtest.Modify(t, current, func(state *ring.State) { _ = state.DeclareNodeLost(members[0].ID) })
 		}
-		response := noticesResponse{inSyncResponse: inSyncResponse{map[model.PartitionID]uint64{}}}
+		response := noticesResponse{InSyncResponse: broadcast.InSyncResponse{InSyncGenerations: map[model.PartitionID]uint64{}}}
 		for _, partition := range current.Partitions {
 			response.InSyncGenerations[partition.ID] = test.inSyncGeneration
 		}
@@ -74,7 +75,7 @@ func TestOneReplicaIsAQuorumOnlyIfItIsInSyncAndLatest(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = checkQuorums(t.Context(), current, map[model.NodeID][]byte{members[0].ID: encoded}, failures, "flushed", checkLatestStart)
+		err = broadcast.CheckQuorums(t.Context(), current, map[model.NodeID][]byte{members[0].ID: encoded}, failures, "flushed", checkLatestStart)
 		if (err == nil) != test.isQuorum {
 			t.Errorf("%s: error %v, expected a quorum: %t", name, err, test.isQuorum)
 		}

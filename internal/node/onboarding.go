@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
@@ -56,7 +57,7 @@ func (s *services) ListTenantsWithData(ctx context.Context) (tenants []string, u
 		}
 	}
 	if current := s.rings.Current(); current != nil {
-		unreachableNodes = collectResponses(ctx, s, getReplicaNodes(current), transport.MethodListHeldTenants, addTenants)
+		unreachableNodes = broadcast.CollectResponses(ctx, s.client, broadcast.GetReplicaNodes(current), transport.MethodListHeldTenants, addTenants)
 	}
 	for _, listTenants := range []func(context.Context) ([]string, error){s.catalog.ListDeferredTenants, s.catalog.ListTenants} {
 		ids, err := listTenants(ctx)

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/module"
 	"ringlog/internal/query/control"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
@@ -30,7 +31,7 @@ func (s *services) registerQueryControlRoutes(router module.Router) {
 func (s *services) serveQueryList(writer http.ResponseWriter, request *http.Request) error {
 	tenants := request.URL.Query()["tenant"]
 	list := admin.QueryList{Queries: []control.Status{}}
-	list.UnreachableNodes = collectResponses(request.Context(), s, s.listRequestNodes(), transport.MethodListQueries, func(queries []control.Status) {
+	list.UnreachableNodes = broadcast.CollectResponses(request.Context(), s.client, s.listRequestNodes(), transport.MethodListQueries, func(queries []control.Status) {
 		for _, query := range queries {
 			if tenants == nil || slices.Contains(tenants, query.Tenant) {
 				list.Queries = append(list.Queries, query)
@@ -49,7 +50,7 @@ func (s *services) serveQueryCancellation(writer http.ResponseWriter, request *h
 	}
 	nodes, wasRunning := s.listRequestNodes(), false
 	if index := slices.IndexFunc(nodes, func(node ring.Node) bool { return node.ID == coordinator }); index >= 0 {
-		ctx, cancel := context.WithTimeout(request.Context(), collectionTimeout)
+		ctx, cancel := context.WithTimeout(request.Context(), broadcast.CollectionTimeout)
 		defer cancel()
 		if wasRunning, err = transport.CallTyped[uint64, bool](ctx, s.client, nodes[index].GetPeer(), transport.MethodCancelQuery, number); err != nil {
 			return status.Errorf(status.Unavailable, "node %s, which runs the query, does not answer: %w", coordinator, err)
@@ -60,4 +61,10 @@ func (s *services) serveQueryCancellation(writer http.ResponseWriter, request *h
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// listRequestNodes returns the nodes that may be serving requests: this one, and the serving ones of the ring.
+func (s *services) listRequestNodes() []ring.Node {
+	others := slices.DeleteFunc(s.listServingNodes(), func(member ring.Node) bool { return member.ID == s.identity.ID })
+	return append(others, s.identity)
 }

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/labels"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
 )
@@ -79,7 +80,7 @@ func (s *services) checkNodesStarted(ctx context.Context, members []ring.Node, r
 		return !member.IsServing() && (member.State != ring.StateDown || member.StateVersion <= ringVersion)
 	})
 	// A node handles this method only after it has recorded its file.
-	_, failures := s.callNodes(ctx, expected, transport.MethodSettingsVote)
+	_, failures := broadcast.CallNodes(ctx, s.client, expected, transport.MethodSettingsVote)
 	for id, err := range failures {
 		return fmt.Errorf("node %s: %w", id, err)
 	}

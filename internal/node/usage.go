@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/query/plan"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/usage"
@@ -73,7 +74,7 @@ func (s *services) IsUsageOwner(ctx context.Context) bool {
 func (s *services) saveUsageCounters(ctx context.Context, nodes []ring.Node) int {
 	ctx, cancel := context.WithTimeout(ctx, saveCountersTimeout)
 	defer cancel()
-	responses, _ := s.callNodes(ctx, nodes, transport.MethodSaveUsageCounters)
+	responses, _ := broadcast.CallNodes(ctx, s.client, nodes, transport.MethodSaveUsageCounters)
 	return len(responses)
 }
 

@@ -1,4 +1,4 @@
-package node
+package broadcast
 
 import (
 	"context"
@@ -14,26 +14,16 @@ import (
 
 var errDeclaredLost = errors.New("the replica was declared lost")
 
-// inSyncResponse is the part of a response that lets its node stand for a quorum.
-type inSyncResponse struct {
+// InSyncResponse is the part of a response that lets its node stand for a quorum.
+type InSyncResponse struct {
 	// InSyncGenerations holds the generation of each replica that was in sync before the node began the requested work.
 	InSyncGenerations map[model.PartitionID]uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-func (s *services) newInSyncResponse() inSyncResponse {
-	response := inSyncResponse{map[model.PartitionID]uint64{}}
-	for _, replica := range s.getReplicaStatuses() {
-		if replica.Ready && replica.IsInSync {
-			response.InSyncGenerations[replica.Partition] = replica.Generation
-		}
-	}
-	return response
-}
-
-// checkQuorums returns an error that names action, unless the nodes in responses held every record that was acknowledged before
+// CheckQuorums returns an error that names action, unless the nodes in responses held every record that was acknowledged before
 // current was read from the bucket. A partition needs two replicas, or one that is in sync and has not been superseded (T31).
 // A lost replica may lack what it has voted for.
-func checkQuorums(ctx context.Context, current *ring.Ring, responses map[model.NodeID][]byte, failures map[model.NodeID]error,
+func CheckQuorums(ctx context.Context, current *ring.Ring, responses map[model.NodeID][]byte, failures map[model.NodeID]error,
 	action string, checkLatestStart func(context.Context, ring.Node) error,
 ) error {
 	for _, partition := range current.Partitions {
@@ -46,7 +36,7 @@ func checkQuorums(ctx context.Context, current *ring.Ring, responses map[model.N
 			}
 		}
 		isSurvivor := func(id model.NodeID) bool {
-			var response inSyncResponse
+			var response InSyncResponse
 			if partition.IsLost() || partition.Lost[partition.GetRank(id)] || transport.Unmarshal(responses[id], &response) != nil {
 				return false
 			}
