@@ -15,6 +15,7 @@ import (
 
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -33,12 +34,7 @@ func getBinaryPath(t *testing.T) string {
 	return clustertest.GetProgramPath(t, "ringlog")
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func writeTemporaryFile(t *testing.T, name, content string) string {
 	t.Helper()

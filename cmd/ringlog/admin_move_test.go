@@ -16,23 +16,17 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
-
-func requireErrorIs(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("expected error %v, actual %v", expected, actual)
-	}
-}
 
 type servedBucket struct {
 	*bucket.Client
@@ -42,19 +36,16 @@ type servedBucket struct {
 
 // startBucket serves an empty bucket that accepts only the key pair in credentialsFile.
 func startBucket(t *testing.T, credentialsFile string) servedBucket {
-	keyPair, err := objstore.LoadOrCreateKeyPair(credentialsFile)
-	requireErrorIs(t, err, nil)
-	handler, err := objstore.Open(objstore.Config{DataDirectory: t.TempDir(), BucketName: "logs", KeyPair: keyPair})
-	requireErrorIs(t, err, nil)
+	handler := objstoretest.NewHandler(t, credentialsFile)
 	// Tests close the server, so no other test may get its port.
 	listener, err := net.Listen("tcp", clustertest.FindFreeAddress(t))
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
 	server.Start()
-	t.Cleanup(func() { server.Close(); handler.Close() })
+	t.Cleanup(server.Close)
 	config := bucket.Config{URL: bucket.FormatURL("logs", server.URL), CredentialsFile: credentialsFile}
 	client, err := bucket.Open(config)
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 	return servedBucket{client, config, server}
 }
 
@@ -69,14 +60,14 @@ func newTestMove(t *testing.T) testMove {
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
 	m := testMove{T: t, former: startBucket(t, credentialsFile), target: startBucket(t, credentialsFile)}
 	cluster, err := identity.Load(t.Context(), m.former.Client, "")
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 	m.clusterID = cluster.ID
 	return m
 }
 
 // copyObjects copies the objects under prefix to the target, and returns their keys.
 func (m testMove) copyObjects(prefix string) (keys []string) {
-	requireErrorIs(m.T, m.former.List(m.Context(), prefix, func(info bucket.ObjectInfo) error {
+	require.ErrorIs(m.T, m.former.List(m.Context(), prefix, func(info bucket.ObjectInfo) error {
 		keys = append(keys, info.Key)
 		data, _, err := m.former.Get(m.Context(), info.Key, "")
 		return errors.Join(err, m.target.Put(m.Context(), info.Key, data))
@@ -96,13 +87,6 @@ func (b servedBucket) runAdmin(t *testing.T, errorOutput io.Writer, arguments ..
 	return command.ExecuteContext(t.Context())
 }
 
-func requireErrorContains(t *testing.T, actual error, expected string) {
-	t.Helper()
-	if actual == nil || !strings.Contains(actual.Error(), expected) {
-		t.Fatalf("expected an error with %q, actual %v", expected, actual)
-	}
-}
-
 // startLeaseRenewal writes the lease as a running controller does, until the test ends.
 func startLeaseRenewal(t *testing.T, store bucket.Bucket) {
 	var renewal sync.WaitGroup
@@ -117,7 +101,7 @@ func startLeaseRenewal(t *testing.T, store bucket.Bucket) {
 
 // writeUnboundIdentity writes the identity of the first release.
 func writeUnboundIdentity(t *testing.T, store bucket.Bucket, clusterID string) {
-	requireErrorIs(t, store.Put(t.Context(), "cluster/id.json", fmt.Appendf(nil, `{"format":1,"id":%q}`, clusterID)), nil)
+	require.NoError(t, store.Put(t.Context(), "cluster/id.json", fmt.Appendf(nil, `{"format":1,"id":%q}`, clusterID)))
 }
 
 // loadIdentity performs the step by which each node accepts or refuses the bucket.
@@ -146,12 +130,12 @@ func openShardedBucket(t *testing.T, shards ...servedBucket) servedBucket {
 	var endpoints []string
 	for _, shard := range shards {
 		parsed, err := url.Parse(shard.config.URL)
-		requireErrorIs(t, err, nil)
+		require.NoError(t, err)
 		endpoints = append(endpoints, parsed.Query().Get("endpoint"))
 	}
 	config := bucket.Config{URL: bucket.FormatURL("logs", endpoints...), CredentialsFile: shards[0].config.CredentialsFile}
 	client, err := bucket.Open(config)
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 	return servedBucket{Client: client, config: config}
 }
 
@@ -159,16 +143,16 @@ func TestReadingCommandsAcceptEndpointsThatCannotBeProbed(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
 	first, second := startBucket(t, credentialsFile), startBucket(t, credentialsFile)
-	requireErrorIs(t, openShardedBucket(t, first, second).loadIdentity(t), nil)
+	require.NoError(t, openShardedBucket(t, first, second).loadIdentity(t))
 	requireReadAccess := func(alias servedBucket) {
 		t.Helper()
 		var output strings.Builder
-		requireErrorIs(t, alias.runAdmin(t, &output, "auth", "get"), nil)
+		require.NoError(t, alias.runAdmin(t, &output, "auth", "get"))
 		if !strings.Contains(output.String(), "Warning: ") {
 			t.Errorf("expected a warning, actual output %q", &output)
 		}
-		requireErrorIs(t, alias.runAdmin(t, io.Discard, "token", "list"), nil)
-		requireErrorContains(t, alias.runAdmin(t, io.Discard, "repair-ring"), "pass --confirm")
+		require.NoError(t, alias.runAdmin(t, io.Discard, "token", "list"))
+		require.ErrorContains(t, alias.runAdmin(t, io.Discard, "repair-ring"), "pass --confirm")
 	}
 	refuseWrites := func(request *http.Request) int {
 		if request.Method == http.MethodPut {
@@ -186,7 +170,7 @@ func TestReadingCommandsAcceptEndpointsThatCannotBeProbed(t *testing.T) {
 	knownbug.Expect(t, "Changes through new names of several endpoints can be refused", func() error {
 		err := alias.runAdmin(t, io.Discard, "token", "create", "--scope", "operator")
 		if err != nil {
-			requireErrorIs(t, err, identity.ErrUnprovenEndpoints)
+			require.ErrorIs(t, err, identity.ErrUnprovenEndpoints)
 		}
 		return err
 	})
@@ -196,32 +180,32 @@ func TestRebindOfACopyNeedsAConfirmation(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	m := newTestMove(t)
 	m.copyObjects("")
-	requireErrorContains(t, m.target.runRebind(t), "its completeness is unknown")
-	requireErrorIs(t, m.target.loadIdentity(t), bucket.ErrUnsafe)
-	requireErrorIs(t, m.target.runRebind(t, "--confirm"), nil)
-	requireErrorIs(t, m.target.loadIdentity(t), nil)
+	require.ErrorContains(t, m.target.runRebind(t), "its completeness is unknown")
+	require.ErrorIs(t, m.target.loadIdentity(t), bucket.ErrUnsafe)
+	require.NoError(t, m.target.runRebind(t, "--confirm"))
+	require.NoError(t, m.target.loadIdentity(t))
 }
 
 func TestCommandsRefuseTheFormerBucketUntilTheMoveIsAbandoned(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	m, ctx := newTestMove(t), t.Context()
 	cluster, err := identity.Load(ctx, m.former.Client, "")
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 	token, _, err := tenant.NewRegistry(m.former.Client).CreateToken(ctx, "acme", []tenant.Scope{tenant.ScopeRead}, "")
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 	stored, statusErr := identity.ReadStatus(ctx, m.former.Client)
 	location, err := m.target.ReadLocation(ctx)
-	requireErrorIs(t, errors.Join(statusErr, err, identity.MarkMoved(ctx, m.former.Client, stored.Binding, location)), nil)
+	require.NoError(t, errors.Join(statusErr, err, identity.MarkMoved(ctx, m.former.Client, stored.Binding, location)))
 
-	requireErrorContains(t, m.former.runAdmin(t, io.Discard, "token", "revoke", token.ID), "has moved")
-	requireErrorContains(t, cluster.Verify(ctx, m.former.Client), "has moved")
-	requireErrorContains(t, m.former.runRebind(t), "abandons the move")
-	requireErrorIs(t, m.former.loadIdentity(t), bucket.ErrUnsafe)
-	requireErrorIs(t, m.former.runRebind(t, "--confirm"), nil)
-	requireErrorIs(t, m.former.loadIdentity(t), nil)
+	require.ErrorContains(t, m.former.runAdmin(t, io.Discard, "token", "revoke", token.ID), "has moved")
+	require.ErrorContains(t, cluster.Verify(ctx, m.former.Client), "has moved")
+	require.ErrorContains(t, m.former.runRebind(t), "abandons the move")
+	require.ErrorIs(t, m.former.loadIdentity(t), bucket.ErrUnsafe)
+	require.NoError(t, m.former.runRebind(t, "--confirm"))
+	require.NoError(t, m.former.loadIdentity(t))
 
-	requireErrorIs(t, m.former.Put(ctx, "cluster/id.json", []byte("corrupt")), nil)
-	requireErrorIs(t, m.former.runAdmin(t, io.Discard, "token", "list"), nil)
+	require.NoError(t, m.former.Put(ctx, "cluster/id.json", []byte("corrupt")))
+	require.NoError(t, m.former.runAdmin(t, io.Discard, "token", "list"))
 }
 
 func TestCommandsRefuseAURLWithACopyOfOneEndpoint(t *testing.T) {
@@ -231,17 +215,17 @@ func TestCommandsRefuseAURLWithACopyOfOneEndpoint(t *testing.T) {
 		credentialsFile := filepath.Join(t.TempDir(), "credentials")
 		shards := []servedBucket{startBucket(t, credentialsFile), startBucket(t, credentialsFile)}
 		m := testMove{T: t, former: openShardedBucket(t, shards...)}
-		requireErrorIs(t, m.former.loadIdentity(t), nil)
+		require.NoError(t, m.former.loadIdentity(t))
 		replaced := shards[movedIndex]
 		shards[movedIndex] = startBucket(t, credentialsFile)
 		m.target = openShardedBucket(t, shards...)
 		m.copyObjects("")
-		requireErrorIs(t, m.target.runRebind(t, "--confirm"), bucket.ErrUnsafe)
-		requireErrorIs(t, m.target.runAdmin(t, io.Discard, "token", "list"), bucket.ErrUnsafe)
+		require.ErrorIs(t, m.target.runRebind(t, "--confirm"), bucket.ErrUnsafe)
+		require.ErrorIs(t, m.target.runAdmin(t, io.Discard, "token", "list"), bucket.ErrUnsafe)
 		// The second time, the replaced endpoint is unreachable.
 		for range 2 {
 			for _, command := range []string{"token create --scope operator", "repair-settings --confirm", "repair-ring --rebuild --confirm"} {
-				requireErrorIs(t, m.target.runAdmin(t, io.Discard, strings.Fields(command)...), bucket.ErrUnsafe)
+				require.ErrorIs(t, m.target.runAdmin(t, io.Discard, strings.Fields(command)...), bucket.ErrUnsafe)
 			}
 			replaced.server.Close()
 		}
@@ -253,8 +237,8 @@ func TestMoveUsesTheCredentialsOfEachBucket(t *testing.T) {
 	m := newTestMove(t)
 	m.target = startBucket(t, filepath.Join(t.TempDir(), "credentials"))
 	arguments := []string{"move", "--prepare", "--to", m.target.config.URL}
-	requireErrorIs(t, m.former.runAdmin(t, io.Discard, arguments...), bucket.ErrRejected)
-	requireErrorIs(t, m.former.runAdmin(t, io.Discard, append(arguments, "--to-credentials-file", m.target.config.CredentialsFile)...), nil)
-	requireErrorIs(t, m.former.loadIdentity(t), nil)
-	requireErrorContains(t, m.target.loadIdentity(t), "restore")
+	require.ErrorIs(t, m.former.runAdmin(t, io.Discard, arguments...), bucket.ErrRejected)
+	require.NoError(t, m.former.runAdmin(t, io.Discard, append(arguments, "--to-credentials-file", m.target.config.CredentialsFile)...))
+	require.NoError(t, m.former.loadIdentity(t))
+	require.ErrorContains(t, m.target.loadIdentity(t), "restore")
 }

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/slowtest"
@@ -64,8 +65,8 @@ func newStoppedCluster(t *testing.T) (stopped servedBucket, start ring.Start, ke
 	nodes := ringtest.NewNodes(3)
 	start = ring.Start{Node: nodes[0], Token: "token"}
 	_, err := ring.Register(t.Context(), stopped, start)
-	requireErrorIs(t, err, nil)
-	requireErrorIs(t, ring.WriteStop(t.Context(), stopped, start, ring.Stop{IsFlushed: true, Markers: map[model.PartitionID]*replica.StopMarker{
+	require.NoError(t, err)
+	require.ErrorIs(t, ring.WriteStop(t.Context(), stopped, start, ring.Stop{IsFlushed: true, Markers: map[model.PartitionID]*replica.StopMarker{
 		1: {Generation: 1, Notices: model.NewIDSet(id)},
 	}}), nil)
 	return stopped, start, catalog.Level0Key(1, id)
@@ -78,30 +79,30 @@ func recoverLevel0(t *testing.T, store bucket.Bucket) error {
 func TestRestoreIgnoresACorruptMarkerOfARegistration(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	stopped, start, key := newStoppedCluster(t)
-	requireErrorIs(t, stopped.Put(t.Context(), "versions/ring/nodes/"+string(start.Node.ID), []byte("{")), nil)
-	requireErrorIs(t, stopped.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), nil)
-	requireErrorContains(t, recoverLevel0(t, stopped), key)
+	require.NoError(t, stopped.Put(t.Context(), "versions/ring/nodes/"+string(start.Node.ID), []byte("{")))
+	require.NoError(t, stopped.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"))
+	require.ErrorContains(t, recoverLevel0(t, stopped), key)
 }
 
 func TestRebuiltRingWaitsForAnObjectThatIsLostAfterTheRebuild(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	stopped, _, key := newStoppedCluster(t)
-	requireErrorIs(t, stopped.Put(t.Context(), key, []byte("object")), nil)
+	require.NoError(t, stopped.Put(t.Context(), key, []byte("object")))
 	var warnings strings.Builder
 	for range 2 {
-		requireErrorIs(t, stopped.runAdmin(t, &warnings, "repair-ring", "--rebuild", "--confirm"), nil)
+		require.NoError(t, stopped.runAdmin(t, &warnings, "repair-ring", "--rebuild", "--confirm"))
 	}
 	if strings.Contains(warnings.String(), key) {
 		t.Errorf("expected no warning about the stored object, actual %q", warnings.String())
 	}
-	requireErrorIs(t, stopped.Delete(t.Context(), key), nil)
-	requireErrorContains(t, recoverLevel0(t, stopped), key)
+	require.NoError(t, stopped.Delete(t.Context(), key))
+	require.ErrorContains(t, recoverLevel0(t, stopped), key)
 }
 
 func TestRestoreOfACorruptIdentityDoesNotAdviseARebind(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	m := newTestMove(t)
 	m.copyObjects("")
-	requireErrorIs(t, m.target.Put(t.Context(), "cluster/id.json", []byte("{")), nil)
-	requireErrorContains(t, m.target.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), "in a copy, delete it and run `ringlog admin restore --salvage --force`")
+	require.NoError(t, m.target.Put(t.Context(), "cluster/id.json", []byte("{")))
+	require.ErrorContains(t, m.target.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), "in a copy, delete it and run `ringlog admin restore --salvage --force`")
 }

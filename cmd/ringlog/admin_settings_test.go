@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/knownbug"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/slowtest"
@@ -30,9 +31,9 @@ func startBucketWithSettings(t *testing.T, version string, omittedKeys ...string
 	keys, _ := fs.Glob(files, "*/*") // The pattern is valid.
 	for _, key := range keys {
 		content, err := fs.ReadFile(files, key)
-		requireErrorIs(t, err, nil)
+		require.NoError(t, err)
 		if !slices.Contains(omittedKeys, key) {
-			requireErrorIs(t, store.Put(t.Context(), key, content), nil)
+			require.NoError(t, store.Put(t.Context(), key, content))
 		}
 	}
 	return store
@@ -42,10 +43,10 @@ func TestSettingsOfARunningEarlierReleaseAreNotConverted(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	store := startBucketWithSettings(t, "v2")
 	expected, _, err := store.Get(t.Context(), settingsRootKey, "")
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 	startLeaseRenewal(t, store.Client)
-	requireErrorIs(t, store.runAdmin(t, io.Discard, "token", "list"), nil)
-	requireErrorContains(t, store.runAdmin(t, io.Discard, "token", "revoke", "0123456789abcdef"), "earlier release")
+	require.NoError(t, store.runAdmin(t, io.Discard, "token", "list"))
+	require.ErrorContains(t, store.runAdmin(t, io.Discard, "token", "revoke", "0123456789abcdef"), "earlier release")
 	if actual, _, err := store.Get(t.Context(), settingsRootKey, ""); err != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("object %s has changed, or the read failed: %v", settingsRootKey, err)
 	}
@@ -56,7 +57,7 @@ func TestRepairDoesNotConvertTheSettingsOfARunningEarlierRelease(t *testing.T) {
 	for _, omittedKeys := range [][]string{{settingsRootKey}, {settingsRootKey, "cluster/settings-version.json"}} {
 		store := startBucketWithSettings(t, "v2", omittedKeys...)
 		startLeaseRenewal(t, store.Client)
-		requireErrorContains(t, store.runAdmin(t, io.Discard, "repair-settings", "--confirm"), "earlier release")
+		require.ErrorContains(t, store.runAdmin(t, io.Discard, "repair-settings", "--confirm"), "earlier release")
 	}
 }
 
@@ -65,10 +66,10 @@ func TestRunningFirstReleaseGetsNoSettingsOfANewerFormat(t *testing.T) {
 	store := startBucket(t, filepath.Join(t.TempDir(), "credentials"))
 	writeUnboundIdentity(t, store.Client, "ID")
 	startLeaseRenewal(t, store.Client)
-	requireErrorContains(t, store.runAdmin(t, io.Discard, "token", "create", "--scope", "operator"), "earlier release")
+	require.ErrorContains(t, store.runAdmin(t, io.Discard, "token", "create", "--scope", "operator"), "earlier release")
 
-	requireErrorIs(t, identity.Rebind(t.Context(), store.Client, "ID"), nil)
-	requireErrorIs(t, store.runAdmin(t, io.Discard, "token", "create", "--scope", "operator"), nil)
+	require.NoError(t, identity.Rebind(t.Context(), store.Client, "ID"))
+	require.NoError(t, store.runAdmin(t, io.Discard, "token", "create", "--scope", "operator"))
 }
 
 func TestEarlierReleaseIsDetectedDuringATakeoverOfTheController(t *testing.T) {
@@ -82,7 +83,7 @@ func TestEarlierReleaseIsDetectedDuringATakeoverOfTheController(t *testing.T) {
 			}
 		})
 		defer takeover.Stop()
-		requireErrorContains(t, checkEarlierReleaseStopped(command, store, 2), "earlier release")
+		require.ErrorContains(t, checkEarlierReleaseStopped(command, store, 2), "earlier release")
 	})
 }
 
@@ -95,7 +96,7 @@ func TestRepairDoesNotConvertTheSettingsOfAWaitingEarlierRelease(t *testing.T) {
 	err := store.runAdmin(t, &output, "repair-settings", "--confirm")
 	knownbug.Expect(t, "A repair converts the settings under waiting nodes", func() error {
 		if err != nil {
-			requireErrorContains(t, err, "earlier release")
+			require.ErrorContains(t, err, "earlier release")
 			return nil
 		}
 		if !strings.Contains(output.String(), "earlier release cannot read") {

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -32,8 +33,8 @@ func TestCompactSendsADeletionDelayOnlyIfItIsGiven(t *testing.T) {
 func TestVerificationFailsOnAnEmptyBucketAndPassesOnARestoredCopy(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	m := newTestMove(t)
-	requireErrorContains(t, m.target.runAdmin(t, io.Discard, "verify"), "has no cluster")
+	require.ErrorContains(t, m.target.runAdmin(t, io.Discard, "verify"), "has no cluster")
 	m.copyObjects("")
-	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), nil)
-	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "verify"), nil)
+	require.NoError(t, m.target.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"))
+	require.NoError(t, m.target.runAdmin(t, io.Discard, "verify"))
 }

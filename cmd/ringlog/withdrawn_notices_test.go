@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/slowtest"
@@ -22,14 +23,14 @@ func recoverAfterLedgerLoss(t *testing.T, reports ...replica.NoticeReport) (key 
 	stopped, start, key := newStoppedCluster(t)
 	store := catalog.NewStore(catalog.Config{Bucket: stopped})
 	_, err := ring.Write(ctx, stopped, ring.Stored{}, ringtest.NewRing(t, ringtest.NewNodes(3)))
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 	_, err = ring.Register(ctx, stopped, ring.Start{Node: start.Node, Token: "second"})
-	requireErrorIs(t, err, nil)
-	requireErrorIs(t, stopped.Delete(ctx, "ledgers/1"), nil)
-	requireErrorIs(t, stopped.Delete(ctx, "versions/ledgers/1"), nil)
+	require.NoError(t, err)
+	require.NoError(t, stopped.Delete(ctx, "ledgers/1"))
+	require.NoError(t, stopped.Delete(ctx, "versions/ledgers/1"))
 	reportNotices := func(context.Context, model.PartitionID) []replica.NoticeReport { return reports }
-	requireErrorIs(t, compactor.New(compactor.Config{Store: store, ReportNotices: reportNotices}).Rebuild(ctx, "ledgers/1"), nil)
-	requireErrorIs(t, stopped.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), nil)
+	require.NoError(t, compactor.New(compactor.Config{Store: store, ReportNotices: reportNotices}).Rebuild(ctx, "ledgers/1"))
+	require.NoError(t, stopped.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"))
 	return key, recoverLevel0(t, stopped)
 }
 
@@ -39,7 +40,7 @@ var droppedNotice = replica.NoticeReport{Earlier: model.NewIDSet(model.ID{Sequen
 func TestRestoreAfterALedgerRebuildIgnoresACollectedObject(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	_, err := recoverAfterLedgerLoss(t, droppedNotice, replica.NoticeReport{}, replica.NoticeReport{})
-	requireErrorIs(t, err, nil)
+	require.NoError(t, err)
 }
 
 func TestRestoreAfterALedgerRebuildWaitsForAnUnpublishedObject(t *testing.T) {
@@ -51,7 +52,7 @@ func TestRestoreAfterALedgerRebuildWaitsForAnUnpublishedObject(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			key, err := recoverAfterLedgerLoss(t, reports...)
-			requireErrorContains(t, err, key)
+			require.ErrorContains(t, err, key)
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/require"
 )
 
 func requireVersion(t *testing.T, catalog *Catalog, marks Marks, expected uint64) {
@@ -35,7 +36,7 @@ func TestT3CachedManifestIsUsedOnlyForMarksSeenBeforeItWasRead(t *testing.T) {
 
 		replaceObjects(t, writer)
 		_, err := reader.GetManifest(t.Context(), "other", Marks{"replica": 6})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireVersion(t, reader, Marks{"replica": 6}, 3)
 
 		replaceObjects(t, writer)
@@ -96,7 +97,7 @@ func TestChangedSettingsInvalidateCachedManifests(t *testing.T) {
 	for settingsVersion = range 3 {
 		replaceObjects(t, writer)
 		manifest, err := reader.GetManifest(t.Context(), testTenant, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual, expected := manifest.Version(), settingsVersion+2; actual != expected {
 			t.Errorf("the manifest has version %d, expected %d", actual, expected)
 		}
@@ -122,7 +123,7 @@ func TestExpiredManifestOutlastsAnOutageButNotDamage(t *testing.T) {
 		requireFailure(Marks{"other replica": 1})
 
 		memory.SetHook(nil)
-		requireNoError(t, memory.Put(t.Context(), ManifestKey(testTenant), []byte("corrupt")))
+		require.NoError(t, memory.Put(t.Context(), ManifestKey(testTenant), []byte("corrupt")))
 		requireFailure(Marks{"replica": 1})
 		memory.SetHook(failRequest)
 		requireFailure(Marks{"replica": 1})

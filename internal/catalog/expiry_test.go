@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestUnknownExpiryOfAnEarlierRootEndsAtItsConversion(t *testing.T) {
@@ -18,8 +19,8 @@ func TestUnknownExpiryOfAnEarlierRootEndsAtItsConversion(t *testing.T) {
 		memory.Now = func() time.Time { return now }
 		store.environment.Now = memory.Now
 		data, err := document.NewCBORCodec[rootVersion3](rootFormat3).Encode(rootVersion3{}, 6)
-		requireNoError(t, err)
-		requireNoError(t, memory.Put(t.Context(), ManifestKey(testTenant), data))
+		require.NoError(t, err)
+		require.NoError(t, memory.Put(t.Context(), ManifestKey(testTenant), data))
 		if hasCommit {
 			now = commitTime
 			replaceObjects(t, store)
@@ -39,7 +40,7 @@ func TestTenantWithoutRootAndMarkerHasAnUnknownExpiry(t *testing.T) {
 	memory := buckettest.NewMemory()
 	replaceObjects(t, newTestStore(memory, PageLimits{}))
 	for _, prefix := range []string{"", markerPrefix} {
-		requireNoError(t, memory.Delete(t.Context(), prefix+ManifestKey(testTenant)))
+		require.NoError(t, memory.Delete(t.Context(), prefix+ManifestKey(testTenant)))
 	}
 	expected := map[string][]model.Expiry{testTenant: {model.NewUnknownExpiry(model.UnboundedEnd)}}
 	actual, err := newTestStore(memory, PageLimits{}).ReadExpiries(t.Context(), nil, func(string) bool { return true })

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 var (
@@ -32,14 +33,14 @@ func newStoreWithManifest(t *testing.T) *Store {
 
 func uploadSection(t *testing.T, store *Store, sequence uint64) Level0Set {
 	id := model.ID{Sequence: sequence}
-	requireNoError(t, store.bucket.Put(t.Context(), DeferredKey(testTenant, 1, id), []byte("section")))
+	require.NoError(t, store.bucket.Put(t.Context(), DeferredKey(testTenant, 1, id), []byte("section")))
 	return Level0Set{1: model.NewIDSet(id)}
 }
 
 func requireCompleteness(t *testing.T, store *Store, expected bool) *Manifest {
 	t.Helper()
 	manifest, err := store.ReadManifest(t.Context(), testTenant)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := manifest.CheckCompleteness(); (err == nil) != expected {
 		t.Fatalf("CheckCompleteness returned %v; expected a complete manifest: %v", err, expected)
 	}
@@ -52,7 +53,7 @@ func TestDeferralThatIsNotStoredFails(t *testing.T) {
 	if faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)) == nil {
 		t.Error("RecordSections succeeded with a corrupt root and a corrupt marker")
 	}
-	requireNoError(t, store.bucket.Delete(t.Context(), testRootKey))
+	require.NoError(t, store.bucket.Delete(t.Context(), testRootKey))
 	if faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)) == nil {
 		t.Error("RecordSections succeeded with a missing root and a corrupt marker")
 	}
@@ -61,7 +62,7 @@ func TestDeferralThatIsNotStoredFails(t *testing.T) {
 func TestCoverThatIsNotStoredFails(t *testing.T) {
 	store := newStoreWithManifest(t)
 	sections := uploadSection(t, store, 1)
-	requireNoError(t, store.RecordSections(t.Context(), testTenant, sections))
+	require.NoError(t, store.RecordSections(t.Context(), testTenant, sections))
 	if newFaultyStore(store, testMarkerKey).CoverSections(t.Context(), testTenant, sections) == nil {
 		t.Error("CoverSections succeeded with a corrupt marker")
 	}
@@ -69,21 +70,21 @@ func TestCoverThatIsNotStoredFails(t *testing.T) {
 
 func TestMissingMarkerHidesNoDeferredSection(t *testing.T) {
 	store := newStoreWithManifest(t)
-	requireNoError(t, store.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
-	requireNoError(t, store.bucket.Delete(t.Context(), testMarkerKey))
+	require.NoError(t, store.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
+	require.NoError(t, store.bucket.Delete(t.Context(), testMarkerKey))
 	requireCompleteness(t, store, false)
 	replaceObjects(t, store) // The commit creates the marker again.
 	manifest := requireCompleteness(t, store, false)
-	requireNoError(t, manifest.CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) { return true, nil }))
+	require.NoError(t, manifest.CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) { return true, nil }))
 	requireCompleteness(t, store, true)
 }
 
 func TestTenantWithOnlyADeferredSectionIsNotNew(t *testing.T) {
 	memory := buckettest.NewMemory()
 	store := newTestStore(memory, smallPageLimits)
-	requireNoError(t, store.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
-	requireNoError(t, memory.Delete(t.Context(), testRootKey))
-	requireNoError(t, memory.Delete(t.Context(), testMarkerKey))
+	require.NoError(t, store.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
+	require.NoError(t, memory.Delete(t.Context(), testRootKey))
+	require.NoError(t, memory.Delete(t.Context(), testMarkerKey))
 	if _, err := newTestStore(memory, smallPageLimits).GetManifest(t.Context(), testTenant, nil); !IsDamage(err) {
 		t.Errorf("GetManifest returned %v, expected damage", err)
 	}
@@ -92,19 +93,19 @@ func TestTenantWithOnlyADeferredSectionIsNotNew(t *testing.T) {
 func TestDeferralInTheRootDuringACoverStaysUncovered(t *testing.T) {
 	store := newStoreWithManifest(t)
 	faulty := newFaultyStore(store, testMarkerKey)
-	requireNoError(t, faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
-	requireNoError(t, requireCompleteness(t, store, false).CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) {
+	require.NoError(t, faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
+	require.NoError(t, requireCompleteness(t, store, false).CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) {
 		return true, faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 2))
 	}))
 	manifest := requireCompleteness(t, store, false)
-	requireNoError(t, manifest.CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) { return true, nil }))
+	require.NoError(t, manifest.CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) { return true, nil }))
 	requireCompleteness(t, store, true)
 }
 
 func TestCorruptReadDoesNotLowerTheLatestTimestamp(t *testing.T) {
 	store := newStoreWithManifest(t)
 	expected, err := store.FindLatestTimestamp(t.Context(), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual, err := newFaultyStore(store, testRootKey).FindLatestTimestamp(t.Context(), nil); err != nil || actual < expected {
 		t.Errorf("FindLatestTimestamp returned %d and %v, expected at least %d", actual, err, expected)
 	}
@@ -112,7 +113,7 @@ func TestCorruptReadDoesNotLowerTheLatestTimestamp(t *testing.T) {
 
 func TestCorruptReadHidesNoMissingLevel0Object(t *testing.T) {
 	store := newStoreWithManifest(t)
-	requireNoError(t, store.RecordMissingLevel0(t.Context(), 1, model.NewIDSet(model.ID{Sequence: 1})))
+	require.NoError(t, store.RecordMissingLevel0(t.Context(), 1, model.NewIDSet(model.ID{Sequence: 1})))
 	if missing, err := newFaultyStore(store, markerPrefix+formatLedgerKey(1)).ListMissingLevel0(t.Context()); err == nil {
 		t.Errorf("ListMissingLevel0 returned %v without an error", missing)
 	}
@@ -133,10 +134,10 @@ func TestRebuildAndCoverInvalidateTheCachesOfOtherNodes(t *testing.T) {
 		}
 		reader := newTestStore(writer.bucket, smallPageLimits)
 		cached, err := reader.GetManifest(t.Context(), testTenant, marks)
-		requireNoError(t, err)
-		requireNoError(t, change(writer))
+		require.NoError(t, err)
+		require.NoError(t, change(writer))
 		current, err := reader.GetManifest(t.Context(), testTenant, marks)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if current.Version() == cached.Version() {
 			t.Errorf("%s: GetManifest still returns version %d", name, cached.Version())
 		}

@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestI7PausedWriterCannotCommitACollectedObject(t *testing.T) {
@@ -41,7 +42,7 @@ func TestI7PausedCollectorSparesObjectsCommittedMeanwhile(t *testing.T) {
 	expected := []Object{uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})}
 	interceptOnce(memory, bucket.OperationPutIf, func(closeEpoch func() error) error {
 		_, err := transaction.Commit(t.Context(), Change{Add: expected})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		interceptOnce(memory, bucket.OperationList, func(list func() error) error {
 			for range 20 {
 				expected = append(expected, replaceObjects(t, writer))
@@ -62,7 +63,7 @@ func TestBackgroundCollectionSparesATransactionInProgress(t *testing.T) {
 	object := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
 	collectGarbage(t, store, CollectPreviousEpochs)
 	_, err := transaction.Commit(t.Context(), Change{Add: []Object{object}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	collectGarbage(t, store, CollectPreviousEpochs)
 	requireObjects(t, store, object)
 }

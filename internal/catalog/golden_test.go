@@ -7,6 +7,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 var goldenWriter = model.Incarnation([]byte("0123456789abcdef"))
@@ -39,7 +40,7 @@ func TestVersion1Documents(t *testing.T) {
 
 func TestPageFormats(t *testing.T) {
 	content, rollup := newGoldenPage(), Rollup{LabelNames: []string{"service_name"}, Services: []string{"web"}}
-	requireNoError(t, content.Objects[0].SetRollup(rollup))
+	require.NoError(t, content.Objects[0].SetRollup(rollup))
 	content.Children[0].RollupOffset, content.Children[0].RollupLength = 300, 40
 	goldentest.RequireCodec(t, "v3.page", &content,
 		func(value *page) ([]byte, error) {
@@ -124,9 +125,9 @@ func TestLedgerWithManyRangesStaysReadable(t *testing.T) {
 		ids.Add(model.ID{Writer: goldenWriter, Sequence: 2 * index})
 	}
 	store := newTestStore(buckettest.NewMemory(), PageLimits{})
-	requireNoError(t, store.MarkPublished(t.Context(), 3, ids))
+	require.NoError(t, store.MarkPublished(t.Context(), 3, ids))
 	ledger, err := store.ReadLedger(t.Context(), 3)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(ledger) != rangeCount {
 		t.Fatalf("the ledger has %d ranges, expected %d", len(ledger), rangeCount)
 	}

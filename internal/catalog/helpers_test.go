@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 const testTenant = "acme"
@@ -25,17 +26,10 @@ func newTestStore(memory bucket.Bucket, limits PageLimits) *Store {
 	return NewStore(Config{Bucket: memory, Environment: &environment, PageLimits: limits})
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func beginTransaction(t testing.TB, store *Store) *Transaction {
 	t.Helper()
 	transaction, err := store.Begin(t.Context(), testTenant)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return transaction
 }
 
@@ -43,7 +37,7 @@ func uploadObject(t testing.TB, transaction *Transaction, timeRange model.TimeRa
 	t.Helper()
 	object := transaction.NewObject()
 	object.Section.TimeRange = timeRange
-	requireNoError(t, transaction.store.bucket.Put(t.Context(), object.Key(), []byte("data")))
+	require.NoError(t, transaction.store.bucket.Put(t.Context(), object.Key(), []byte("data")))
 	return object
 }
 
@@ -53,9 +47,9 @@ func replaceObjects(t testing.TB, store *Store, removed ...Object) Object {
 	transaction := beginTransaction(t, store)
 	object := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
 	obsoleteKeys, err := transaction.Commit(t.Context(), Change{Add: []Object{object}, Remove: removed})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, key := range obsoleteKeys {
-		requireNoError(t, store.bucket.Delete(t.Context(), key))
+		require.NoError(t, store.bucket.Delete(t.Context(), key))
 	}
 	return object
 }
@@ -73,21 +67,21 @@ func getSortedKeys(objects []Object) []string {
 func requireObjects(t testing.TB, store *Store, expected ...Object) {
 	t.Helper()
 	manifest, err := store.ReadManifest(t.Context(), testTenant)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := manifest.ListObjects(t.Context(), model.AllTime)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(getSortedKeys(actual), getSortedKeys(expected)) {
 		t.Fatalf("manifest lists %v, expected %v", getSortedKeys(actual), getSortedKeys(expected))
 	}
 	for _, object := range actual {
 		_, _, err := store.bucket.Get(t.Context(), object.Key(), "")
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
 func collectGarbage(t testing.TB, store *Store, mode CollectionMode) (deletedKeys []string) {
 	t.Helper()
-	requireNoError(t, store.CollectGarbage(t.Context(), testTenant, mode, func(key string) error {
+	require.NoError(t, store.CollectGarbage(t.Context(), testTenant, mode, func(key string) error {
 		deletedKeys = append(deletedKeys, key)
 		return store.bucket.Delete(t.Context(), key)
 	}))

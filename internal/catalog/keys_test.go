@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestTenantIDsBecomeSafeDistinctKeys(t *testing.T) {
@@ -19,7 +20,7 @@ func TestTenantIDsBecomeSafeDistinctKeys(t *testing.T) {
 	safeKey := regexp.MustCompile(`^manifests/[a-z0-9_-][a-z0-9._-]{0,254}$`)
 	for _, tenant := range expected {
 		_, err := store.Begin(t.Context(), tenant)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !safeKey.MatchString(ManifestKey(tenant)) {
 			t.Errorf("tenant %q has the unsafe key %q", tenant, ManifestKey(tenant))
 		}
@@ -30,7 +31,7 @@ func TestTenantIDsBecomeSafeDistinctKeys(t *testing.T) {
 		}
 	}
 	actual, err := store.ListTenants(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	slices.Sort(actual)
 	slices.Sort(expected)
 	if !slices.Equal(actual, expected) {

@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestLeadingObjectsOfHugeManifestAreCompleteAndFew(t *testing.T) {
@@ -19,18 +20,18 @@ func TestLeadingObjectsOfHugeManifestAreCompleteAndFew(t *testing.T) {
 		return apply()
 	})
 	manifest, err := New(Config{Bucket: synthetic}).GetManifest(t.Context(), testTenant, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, timeRange := range []model.TimeRange{model.AllTime, {Min: int64(100 * time.Hour), Max: int64(600 * time.Hour)}} {
 		for _, isBackward := range []bool{false, true} {
 			requestCount.Store(0)
 			objects, listedRange, err := manifest.ListLeadingObjects(t.Context(), timeRange, ListLimit{16 << 10, isBackward})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			isLeading := isBackward && listedRange.Max == timeRange.Max || !isBackward && listedRange.Min == timeRange.Min
 			if !isLeading || len(objects) == 0 || requestCount.Load() > 25 {
 				t.Fatalf("%v, isBackward %t: %d objects of %v in %d requests", timeRange, isBackward, len(objects), listedRange, requestCount.Load())
 			}
 			expected, err := manifest.ListObjects(t.Context(), listedRange)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if !slices.Equal(getSortedKeys(expected), getSortedKeys(objects)) {
 				t.Errorf("%v: expected %d objects, actual %d", listedRange, len(expected), len(objects))
 			}

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/require"
 )
 
 func TestFirstCommitSendsThreeListings(t *testing.T) {
@@ -28,8 +29,8 @@ func TestFalseAbsenceOfARootIsNeitherDamageNorANewTenant(t *testing.T) {
 	for _, evidence := range []string{"marker", "object"} {
 		healthy := newStoreWithManifest(t)
 		if evidence == "object" {
-			requireNoError(t, healthy.ensureTenantObject(t.Context(), testTenant))
-			requireNoError(t, healthy.bucket.Delete(t.Context(), testMarkerKey))
+			require.NoError(t, healthy.ensureTenantObject(t.Context(), testTenant))
+			require.NoError(t, healthy.bucket.Delete(t.Context(), testMarkerKey))
 		}
 		var readCount atomic.Int64
 		faulty := buckettest.FaultyReads{Bucket: healthy.bucket, InjectFault: func(key string, _ []byte) error {

@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestCopyOfARolledBackRootIsAConflict(t *testing.T) {
 	newCopy := func(version, firstSequence, endSequence uint64) Copy {
 		sources := []Source{{Partition: 1, IDs: model.IDSet{{From: firstSequence, To: endSequence}}}}
 		data, err := rootCodec.Encode(root{Sources: sources}, version)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return Copy{Data: data, Sources: sources}
 	}
 	held := newCopy(5, 1, 3).Data

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 // The root is restored between a commit's PUT and that of its marker, and another writer commits on the restored root.
@@ -21,14 +22,14 @@ func TestCommitDetectsARestoreBeforeItsMarker(t *testing.T) {
 			replaceObjects(t, store)
 			rootKey := ManifestKey(testTenant)
 			backup, _, err := memory.Get(ctx, rootKey, "")
-			requireNoError(t, err)
+			require.NoError(t, err)
 
 			transaction := beginTransaction(t, store)
 			object := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
 			memory.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
 				if operation == bucket.OperationPutIf && key == markerPrefix+rootKey {
 					memory.SetHook(nil)
-					requireNoError(t, memory.Put(ctx, rootKey, backup))
+					require.NoError(t, memory.Put(ctx, rootKey, backup))
 					for range otherCommitCount {
 						replaceObjects(t, otherStore)
 					}
@@ -43,7 +44,7 @@ func TestCommitDetectsARestoreBeforeItsMarker(t *testing.T) {
 				return
 			}
 			listed, err := manifest.ListObjects(ctx, model.AllTime)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if !slices.Contains(getSortedKeys(listed), object.Key()) {
 				t.Errorf("Commit and ReadManifest succeeded, but the manifest lacks the committed object %s", object.Key())
 			}

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestListingUsesTheHighestRollups(t *testing.T) {
@@ -42,11 +43,11 @@ func TestListingUsesTheHighestRollups(t *testing.T) {
 		for index := range objects {
 			objects[index] = newSyntheticObject(index)
 			objects[index].ID = transaction.NewObject().ID
-			requireNoError(t, objects[index].SetRollup(Rollup{Services: []string{strconv.Itoa(index)}}))
+			require.NoError(t, objects[index].SetRollup(Rollup{Services: []string{strconv.Itoa(index)}}))
 		}
 		tested.modifyFirst(&objects[0])
 		_, err := transaction.Commit(t.Context(), Change{Add: objects})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		memory.SetHook(nil)
 
 		var rollupCount, serviceCount, listedCount int
@@ -62,7 +63,7 @@ func TestListingUsesTheHighestRollups(t *testing.T) {
 			listedCount++
 			return true
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual := [...]int{int(commitReadCount.Load()), rollupCount, listedCount, serviceCount + listedCount}
 		if expected := [...]int{tested.expectedCommitReads, tested.expectedRollups, tested.expectedObjectCount, objectCount}; actual != expected {
 			t.Errorf("%s: commit reads, roll-ups, listed objects and covered objects are %v; expected %v", name, actual, expected)

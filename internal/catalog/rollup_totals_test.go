@@ -7,6 +7,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestPeriodsDivideAllTimestamps(t *testing.T) {
@@ -23,7 +24,7 @@ func TestPeriodsDivideAllTimestamps(t *testing.T) {
 
 func FuzzVisitTotals(f *testing.F) {
 	seed := Rollup{Services: []string{"", "web"}}
-	requireNoError(f, seed.SetTotals(Totals{{"", -1}: {RawBytes: 7}, {"web", 999_999}: {EntryCounts: [model.LevelCount]int64{1, 300}}}))
+	require.NoError(f, seed.SetTotals(Totals{{"", -1}: {RawBytes: 7}, {"web", 999_999}: {EntryCounts: [model.LevelCount]int64{1, 300}}}))
 	f.Add(seed.Totals)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		rollup := Rollup{Services: seed.Services, RollupDetails: RollupDetails{Totals: encoded}}
@@ -31,8 +32,8 @@ func FuzzVisitTotals(f *testing.F) {
 		if rollup.VisitTotals(expected.addTotal) != nil {
 			return
 		}
-		requireNoError(t, rollup.SetTotals(expected))
-		requireNoError(t, rollup.VisitTotals(actual.addTotal))
+		require.NoError(t, rollup.SetTotals(expected))
+		require.NoError(t, rollup.VisitTotals(actual.addTotal))
 		if difference := cmp.Diff(expected, actual); difference != "" {
 			t.Errorf("-expected +actual:\n%s", difference)
 		}

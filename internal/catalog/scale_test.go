@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 // The synthetic manifest describes 30 days of a tenant with 500 TB, in objects of 33 MB that span 30 minutes each.
@@ -68,28 +69,28 @@ func newSyntheticBucket(t testing.TB) *syntheticBucket {
 				leaf.Objects = append(leaf.Objects, newSyntheticObject(start+index))
 			}
 			data, err := document.EncodeCBOR(documentFormat, &leaf)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return data
 		})
 	}
 	var hugeRoot root
 	for _, children := range splitEvenly(leaves, hugeChildren) {
 		reference, err := store.putPage(t.Context(), testTenant, 0, &page{Children: children})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		hugeRoot.Tree.Children = append(hugeRoot.Tree.Children, reference)
 	}
 	_, err := transaction.update(t.Context(), func(*Manifest, bool) (*root, error) { return &hugeRoot, nil })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return synthetic
 }
 
 // planOneHour lists one hour of the synthetic manifest with cold caches, and checks the number of objects.
 func planOneHour(t testing.TB, synthetic bucket.Bucket, start int64) {
 	manifest, err := New(Config{Bucket: synthetic}).GetManifest(t.Context(), testTenant, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	hour := model.TimeRange{Min: start, Max: start + int64(time.Hour)}
 	objects, err := manifest.ListObjects(t.Context(), hour)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := (hour.Max+hugeObjectSpan)/hugeObjectInterval - (hour.Min-1)/hugeObjectInterval
 	if int64(len(objects)) != expected {
 		t.Fatalf("listed %d objects, expected %d", len(objects), expected)
@@ -119,7 +120,7 @@ func commitToHugeManifest(t testing.TB, store *Store, index int) {
 	object := newSyntheticObject(hugeObjectCount + hugeLeafObjects + index)
 	object.ID = transaction.NewObject().ID
 	_, err := transaction.Commit(t.Context(), Change{Add: []Object{object}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestCommitToHugeManifestRarelyTouchesAPage(t *testing.T) {

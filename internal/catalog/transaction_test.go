@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -23,7 +24,7 @@ func TestT2LostReplyThenCompactionDoesNotAddTheKeyAgain(t *testing.T) {
 	published := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
 	var replacement Object
 	interceptOnce(memory, bucket.OperationPutIf, func(apply func() error) error {
-		requireNoError(t, apply())
+		require.NoError(t, apply())
 		replacement = replaceObjects(t, compactor, published)
 		return errInjected
 	})
@@ -41,7 +42,7 @@ func TestT2DelayedPutThenCompactionDoesNotAddTheKeyAgain(t *testing.T) {
 	var replacement Object
 	interceptOnce(memory, bucket.OperationPutIf, func(applyFirst func() error) error {
 		interceptOnce(memory, bucket.OperationPutIf, func(applySecond func() error) error {
-			requireNoError(t, applyFirst())
+			require.NoError(t, applyFirst())
 			replacement = replaceObjects(t, compactor, published)
 			return applySecond()
 		})
@@ -63,12 +64,12 @@ func TestCommitResolvesLostRequestAndLostReply(t *testing.T) {
 			object := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
 			interceptOnce(memory, bucket.OperationPutIf, func(apply func() error) error {
 				if isApplied {
-					requireNoError(t, apply())
+					require.NoError(t, apply())
 				}
 				return errInjected
 			})
 			_, err := transaction.Commit(t.Context(), Change{Add: []Object{object}})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			expected = append(expected, object)
 		}
 		requireObjects(t, store, expected...)
@@ -94,7 +95,7 @@ func TestCommitRefusesASourceThatIsAlreadyCovered(t *testing.T) {
 	winner, loser := beginTransaction(t, store), beginTransaction(t, store)
 	object := uploadObject(t, winner, model.TimeRange{Min: 1, Max: 2})
 	_, err := winner.Commit(t.Context(), Change{Add: []Object{object}, Sources: sources})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	duplicate := uploadObject(t, loser, model.TimeRange{Min: 1, Max: 2})
 	if _, err := loser.Commit(t.Context(), Change{Add: []Object{duplicate}, Sources: sources}); !errors.Is(err, ErrSuperseded) {
 		t.Errorf("Commit returned %v, expected ErrSuperseded", err)
@@ -148,9 +149,9 @@ func TestRandomChangesMatchAList(t *testing.T) {
 			change.Add = append(change.Add, object)
 		}
 		obsoleteKeys, err := transaction.Commit(t.Context(), change)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, key := range obsoleteKeys {
-			requireNoError(t, store.bucket.Delete(t.Context(), key))
+			require.NoError(t, store.bucket.Delete(t.Context(), key))
 		}
 		expected = append(expected[len(change.Remove):], change.Add...)
 		requireObjects(t, store, expected...)
@@ -164,16 +165,16 @@ func TestRandomChangesMatchAList(t *testing.T) {
 func requireSelection(t *testing.T, store *Store, timeRange model.TimeRange, all []Object) {
 	t.Helper()
 	manifest, err := store.ReadManifest(t.Context(), testTenant)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := slices.DeleteFunc(slices.Clone(all), func(o Object) bool { return !o.Section.TimeRange.Overlaps(timeRange) })
 	actual, err := manifest.ListObjects(t.Context(), timeRange)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(getSortedKeys(actual), getSortedKeys(expected)) {
 		t.Fatalf("ListObjects(%v) returned %d objects, expected %d", timeRange, len(actual), len(expected))
 	}
 	expected, actual = slices.DeleteFunc(expected, func(o Object) bool { return o.IsSealed }), nil
 	for object, err := range manifest.ScanObjects(t.Context(), Filter{TimeRange: timeRange, SkipSealed: true}) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual = append(actual, object)
 	}
 	if !slices.Equal(getSortedKeys(actual), getSortedKeys(expected)) {
@@ -187,12 +188,12 @@ func TestCorruptManifestErrorNamesTheObject(t *testing.T) {
 	replaceObjects(t, store)
 	key := ManifestKey(testTenant)
 	original, _, err := memory.Get(t.Context(), key, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range original {
 		flipped := slices.Clone(original)
 		flipped[index] ^= 1
 		for _, corrupt := range [][]byte{flipped, original[:index]} {
-			requireNoError(t, memory.Put(t.Context(), key, corrupt))
+			require.NoError(t, memory.Put(t.Context(), key, corrupt))
 			if _, err := store.ReadManifest(t.Context(), testTenant); err == nil || !strings.Contains(err.Error(), key) {
 				t.Fatalf("corruption at byte %d: error is %v, expected one that names %s", index, err, key)
 			}
@@ -203,13 +204,13 @@ func TestCorruptManifestErrorNamesTheObject(t *testing.T) {
 func TestLedgerSurvivesALostReply(t *testing.T) {
 	memory := buckettest.NewMemory()
 	store := newTestStore(memory, PageLimits{})
-	requireNoError(t, store.MarkPublished(t.Context(), 3, model.NewIDSet(model.ID{Sequence: 1})))
+	require.NoError(t, store.MarkPublished(t.Context(), 3, model.NewIDSet(model.ID{Sequence: 1})))
 	interceptOnce(memory, bucket.OperationPutIf, func(apply func() error) error {
-		requireNoError(t, apply())
-		requireNoError(t, store.MarkPublished(t.Context(), 3, model.NewIDSet(model.ID{Sequence: 4})))
+		require.NoError(t, apply())
+		require.NoError(t, store.MarkPublished(t.Context(), 3, model.NewIDSet(model.ID{Sequence: 4})))
 		return errInjected
 	})
-	requireNoError(t, store.MarkPublished(t.Context(), 3, model.NewIDSet(model.ID{Sequence: 2})))
+	require.NoError(t, store.MarkPublished(t.Context(), 3, model.NewIDSet(model.ID{Sequence: 2})))
 	for sequence, expected := range []bool{false, true, true, false, true} {
 		actual, err := store.IsPublished(t.Context(), 3, model.ID{Sequence: uint64(sequence)})
 		if err != nil || actual != expected {
@@ -222,9 +223,9 @@ func TestCommitRefusesARootThatWasSetBackSinceBegin(t *testing.T) {
 	memory := buckettest.NewMemory()
 	transaction := beginTransaction(t, newTestStore(memory, PageLimits{}))
 	oldRoot, _, err := memory.Get(t.Context(), ManifestKey(testTenant), "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	replaceObjects(t, newTestStore(memory, PageLimits{}))
-	requireNoError(t, memory.Put(t.Context(), ManifestKey(testTenant), oldRoot))
+	require.NoError(t, memory.Put(t.Context(), ManifestKey(testTenant), oldRoot))
 	object := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
 	if _, err := transaction.Commit(t.Context(), Change{Add: []Object{object}}); !errors.Is(err, document.ErrDamaged) {
 		t.Errorf("Commit returned %v, expected ErrDamaged", err)
@@ -247,7 +248,7 @@ func TestLargeCommitIsNotStarvedBySmallOnes(t *testing.T) {
 		return apply()
 	})
 	_, err := transaction.Commit(t.Context(), Change{Add: added})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	memory.SetHook(nil)
 	requireObjects(t, store, slices.Concat(added, others, []Object{replaceObjects(t, store)})...)
 }

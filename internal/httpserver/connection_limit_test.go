@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ringlog/internal/memory"
+	"ringlog/internal/require"
 )
 
 func TestEncryptedConnectionsFitBesideTheMemoryBudget(t *testing.T) {
@@ -19,14 +20,14 @@ func TestEncryptedConnectionsFitBesideTheMemoryBudget(t *testing.T) {
 		Address: "127.0.0.1:0", CertificateFile: certificateFile, KeyFile: certificateFile, MemoryLimit: limitBytes, Logger: discardLogger,
 		AddUnreservedBytes: func(size int64) { connectionBytes += size },
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	for range testConnectionLimit {
 		socket, err := net.Dial("tcp", listener.Addr().String())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer socket.Close()
 		accepted, err := listener.Accept()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer accepted.Close()
 		// As in a server, the read marks the connection as idle, so that a further one can replace it.
 		go func() { _, _ = accepted.Read(make([]byte, 1)) }()

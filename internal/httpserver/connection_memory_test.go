@@ -7,22 +7,24 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+
+	"ringlog/internal/require"
 )
 
 // net/http keeps a buffer for the largest frame of each connection until that is closed.
 func TestHTTP2ClientsMustSendSmallFrames(t *testing.T) {
 	const settingMaxFrameSize, frameHeaderBytes, settingBytes = 5, 9, 6
 	socket, err := net.Dial("tcp", startServer(t, "").Addr().String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer socket.Close()
 	_, err = io.WriteString(socket, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	header := make([]byte, frameHeaderBytes)
 	_, err = io.ReadFull(socket, header)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	settings := make([]byte, binary.BigEndian.Uint32(header)>>8)
 	_, err = io.ReadFull(socket, settings)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	values := map[uint16]uint32{}
 	for ; len(settings) > 0; settings = settings[settingBytes:] {
 		values[binary.BigEndian.Uint16(settings)] = binary.BigEndian.Uint32(settings[2:])
@@ -41,13 +43,13 @@ func TestOpenConnectionsShrinkTheCache(t *testing.T) {
 			Address: "127.0.0.1:0", CertificateFile: file, KeyFile: file, MemoryLimit: 1 << 30, Logger: discardLogger,
 			AddUnreservedBytes: func(size int64) { unreservedBytes.Add(size) },
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer listener.Close()
 		socket, err := net.Dial("tcp", listener.Addr().String())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer socket.Close()
 		accepted, err := listener.Accept()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := unreservedBytes.Load(); actual != expectedBytes {
 			t.Errorf("an open connection shrinks %d bytes, expected %d", actual, expectedBytes)
 		}

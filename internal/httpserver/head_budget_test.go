@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/require"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -15,7 +17,7 @@ func TestHTTP2BodiesThatPrecedeTheirHandlersKeepTheirConnections(t *testing.T) {
 	const connectionCount = 4
 	const streamCount = testRequestLimit / 2 / connectionCount
 	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: testRequestLimit * memoryBytesPerConnection, Logger: discardLogger})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// The delay represents a busy scheduler. The streams' windows sum to 8 times the budget for heads.
 		time.Sleep(50 * time.Millisecond)
@@ -43,5 +45,5 @@ func TestHTTP2BodiesThatPrecedeTheirHandlersKeepTheirConnections(t *testing.T) {
 			})
 		}
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 }

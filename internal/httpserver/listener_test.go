@@ -23,6 +23,7 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/sync/errgroup"
 
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/wait/waittest"
 )
@@ -30,13 +31,6 @@ import (
 const testConnectionLimit = 8
 
 var discardLogger = slog.New(slog.DiscardHandler)
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func serveTestRequest(writer http.ResponseWriter, request *http.Request) {
 	switch request.URL.Path {
@@ -56,7 +50,7 @@ func serveTestRequest(writer http.ResponseWriter, request *http.Request) {
 
 func startServer(t *testing.T, certificateFile string) net.Listener {
 	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", CertificateFile: certificateFile, KeyFile: certificateFile, MemoryLimit: 1 << 30, Logger: discardLogger})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if limited, isPlain := listener.(*limitedListener); isPlain {
 		limited.getFileLimit = func() int64 { return 2 * testConnectionLimit }
 	}
@@ -91,12 +85,12 @@ func TestStalledClientsYieldToActiveOnes(t *testing.T) {
 			listener := startServer(t, "").(*limitedListener)
 			for range 4 * testConnectionLimit {
 				socket, err := net.Dial("tcp", listener.Addr().String())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				defer socket.Close()
 				_, err = io.WriteString(socket, sent)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
-			requireNoError(t, sendRequest(new(http.Transport), "http://"+listener.Addr().String(), "HTTP/1.1"))
+			require.NoError(t, sendRequest(new(http.Transport), "http://"+listener.Addr().String(), "HTTP/1.1"))
 			listener.mutex.Lock()
 			defer listener.mutex.Unlock()
 			if actual := len(listener.connections); actual > testConnectionLimit {
@@ -113,7 +107,7 @@ func TestActiveClientsBeyondTheLimitAreServedBesideWebSockets(t *testing.T) {
 	for index := range testConnectionLimit {
 		socket, response, err := websocket.Dial(t.Context(), "http://"+address+"/websocket", nil) //nolint:bodyclose // Dial closes it.
 		if index < testConnectionLimit/2 {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			socket.CloseRead(t.Context())
 			sockets = append(sockets, socket)
 		} else if response == nil || response.StatusCode != http.StatusServiceUnavailable {
@@ -124,11 +118,11 @@ func TestActiveClientsBeyondTheLimitAreServedBesideWebSockets(t *testing.T) {
 	var group errgroup.Group
 	for range 4 * testConnectionLimit {
 		socket, err := net.Dial("tcp", address)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer socket.Close()
-		requireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+		require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
 		_, err = io.WriteString(socket, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n\r\nbody")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		group.Go(func() error {
 			const expected = "HTTP/1.1 200 OK\r\n"
 			if actual, err := bufio.NewReader(socket).ReadString('\n'); actual != expected {
@@ -137,23 +131,23 @@ func TestActiveClientsBeyondTheLimitAreServedBesideWebSockets(t *testing.T) {
 			return nil
 		})
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 	for _, socket := range sockets {
-		requireNoError(t, socket.Ping(t.Context()))
+		require.NoError(t, socket.Ping(t.Context()))
 	}
 }
 
 // writeCertificate writes a new certificate and its key to path, and returns a transport that trusts only it.
 func writeCertificate(t *testing.T, path string) *http.Transport {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
 	certificate, err := x509.CreateCertificate(nil, template, template, publicKey, privateKey)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(content)
 	return &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
@@ -162,7 +156,7 @@ func writeCertificate(t *testing.T, path string) *http.Transport {
 func TestHTTP2InCleartext(t *testing.T) {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	requireNoError(t, sendRequest(transport, "http://"+startServer(t, "").Addr().String(), "HTTP/2.0"))
+	require.NoError(t, sendRequest(transport, "http://"+startServer(t, "").Addr().String(), "HTTP/2.0"))
 }
 
 func TestTLSOffersHTTP2AndFollowsTheCertificateFiles(t *testing.T) {
@@ -174,14 +168,14 @@ func TestTLSOffersHTTP2AndFollowsTheCertificateFiles(t *testing.T) {
 		t.Fatal("a certificate without a key was accepted")
 	}
 	url := "https://" + startServer(t, path).Addr().String()
-	requireNoError(t, sendRequest(transport, url, "HTTP/2.0"))
+	require.NoError(t, sendRequest(transport, url, "HTTP/2.0"))
 
 	// The WebSocket needs a new connection, with HTTP/1.1, while the file is incomplete.
-	requireNoError(t, os.Truncate(path, 100))
+	require.NoError(t, os.Truncate(path, 100))
 	time.Sleep(certificateReloadInterval)
 	socket, _, err := websocket.Dial(t.Context(), url+"/websocket", &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}}) //nolint:bodyclose // Dial closes it.
-	requireNoError(t, err)
-	requireNoError(t, socket.Close(websocket.StatusNormalClosure, ""))
+	require.NoError(t, err)
+	require.NoError(t, socket.Close(websocket.StatusNormalClosure, ""))
 	renewed := writeCertificate(t, path)
 	waittest.WaitUntil(t, time.Minute, "the server has the new certificate", func() bool { return sendRequest(renewed, url, "HTTP/2.0") == nil })
 }
@@ -189,9 +183,9 @@ func TestTLSOffersHTTP2AndFollowsTheCertificateFiles(t *testing.T) {
 func TestShutdownFinishesRequestsAndClosesConnectionsWithoutOne(t *testing.T) {
 	for _, protocol := range []string{"HTTP/1.1", "HTTP/2.0"} {
 		listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: 1 << 30})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		unused, err := net.Dial("tcp", listener.Addr().String())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer unused.Close()
 		ctx, cancel := context.WithCancel(t.Context())
 		handler := func(http.ResponseWriter, *http.Request) {
@@ -206,27 +200,27 @@ func TestShutdownFinishesRequestsAndClosesConnectionsWithoutOne(t *testing.T) {
 		transport := &http.Transport{Protocols: new(http.Protocols)}
 		transport.Protocols.SetHTTP1(protocol == "HTTP/1.1")
 		transport.Protocols.SetUnencryptedHTTP2(true)
-		requireNoError(t, sendRequest(transport, "http://"+listener.Addr().String(), protocol))
+		require.NoError(t, sendRequest(transport, "http://"+listener.Addr().String(), protocol))
 	}
 }
 
 // No goroutine serves these connections after the read, as when the server lacks CPU time.
 func TestClientWhoseRequestAwaitsItsHandlerIsNotStalled(t *testing.T) {
 	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: testConnectionLimit * memoryBytesPerConnection, Logger: discardLogger})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	const request = "GET / HTTP/1.1\r\nHost: a\r\n\r\n"
 	for range testConnectionLimit {
 		socket, err := net.Dial("tcp", listener.Addr().String())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer socket.Close()
 		_, err = io.WriteString(socket, request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		accepted, err := listener.Accept()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer accepted.Close()
 		_, err = io.ReadFull(accepted, make([]byte, len(request)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	time.Sleep(majorityStallTimeout)
 	if listener.(*limitedListener).evictIfFull() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
@@ -15,7 +16,7 @@ func TestRequestsOfManyTenantsLeaveRoomForAnother(t *testing.T) {
 			for index := range test.tenantCount {
 				server.startRequests(test.requestCount, fmt.Sprintf("/tenant%d?work", index), false)
 			}
-			requireNoError(t, server.sendRequest("/other"))
+			require.NoError(t, server.sendRequest("/other"))
 			if actual, expected := server.runningCount.Load(), int64(testRequestLimit*7/8); actual < expected {
 				t.Errorf("%d requests were admitted, expected at least %d", actual, expected)
 			}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/wait/waittest"
 )
@@ -28,7 +29,7 @@ type limitedServer struct {
 
 func startLimitedServer(t *testing.T) *limitedServer {
 	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: testRequestLimit * memoryBytesPerConnection, Logger: discardLogger})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := &limitedServer{t: t, address: listener.Addr().String()}
 	go func() { _ = serveWithHeaderTimeout(t.Context(), listener, server, discardLogger, 0) }()
 	return server
@@ -56,7 +57,7 @@ func (s *limitedServer) startRequests(count int, target string, isStalled bool) 
 	for index := range count {
 		url := "http://" + s.address + strings.ReplaceAll(target, "{index}", strconv.Itoa(index))
 		request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPost, url, nil)
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 		if isStalled {
 			reader, writer := io.Pipe()
 			context.AfterFunc(s.t.Context(), func() { writer.Close() })
@@ -85,7 +86,7 @@ func (s *limitedServer) sendRequest(target string) error {
 func TestOneTenantCannotFillTheRequestLimit(t *testing.T) {
 	server := startLimitedServer(t)
 	server.startRequests(testRequestLimit, "/stalled", true)
-	requireNoError(t, server.sendRequest("/other"))
+	require.NoError(t, server.sendRequest("/other"))
 }
 
 func TestLargeHeadCountsAsSeveralRequests(t *testing.T) {
@@ -105,7 +106,7 @@ func TestReadinessAnswersAtTheRequestLimit(t *testing.T) {
 		t.Error("expected a refusal at the limit")
 	}
 	for _, path := range []string{"/ready", "/metrics", "/admin/ring"} {
-		requireNoError(t, server.sendRequest(path))
+		require.NoError(t, server.sendRequest(path))
 	}
 }
 
@@ -125,7 +126,7 @@ func TestUnfinishedHeadsStayWithinTheirBudget(t *testing.T) {
 	var closedCount atomic.Int64
 	for range connectionCount {
 		socket, err := net.Dial("tcp", server.address)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer socket.Close()
 		go func() {
 			_, _ = io.WriteString(socket, "GET / HTTP/1.1\r\nHost: a\r\nCookie: "+strings.Repeat("x", headBytes))
@@ -149,7 +150,7 @@ func TestUnfinishedHeadsStayWithinTheirBudget(t *testing.T) {
 		transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
 		response, err := (&http.Client{Transport: transport}).Post(
 			"http://"+server.address+"/tenant?query="+strings.Repeat("%7B", 64<<10), "text/plain", strings.NewReader(strings.Repeat("x", 4<<20)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		response.Body.Close()
 		if response.StatusCode != http.StatusOK {
 			t.Errorf("isHTTP2 %t: expected status 200, actual %d", isHTTP2, response.StatusCode)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ringlog/internal/knownbug"
+	"ringlog/internal/require"
 )
 
 const roundTripTime = 100 * time.Millisecond
@@ -61,7 +62,7 @@ func measureUploadTime(t *testing.T, isHTTP2 bool) (duration time.Duration) {
 		transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
 		start := time.Now()
 		response, err := (&http.Client{Transport: transport}).Post("http://localhost/", "text/plain", bytes.NewReader(make([]byte, 4<<20)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		response.Body.Close()
 		duration = time.Since(start)
 		clientEnd.Close()
@@ -80,7 +81,7 @@ func TestLargeUploadOverADistantLinkTakesFewRoundTrips(t *testing.T) {
 		}
 		return nil
 	}
-	requireNoError(t, checkUploadTime(false))
+	require.NoError(t, checkUploadTime(false))
 	knownbug.Expect(t, "HTTP/2 pushes are slow over distant links", func() error { return checkUploadTime(true) })
 }
 

@@ -1,4 +1,18 @@
 // Package query connects the parts of one node's read path. docs/architecture.md describes them.
+//
+// # Caches
+//
+// Workers keep these in memory, beside parsed indexes. All describe immutable data, so none is ever invalidated.
+//
+//   - Decompressed records, while they are in use by tasks with 2 MiB of recent records.
+//   - A sketch of a block's text or of one label, once the block is wholly on disk and had a few searches for absent
+//     words.
+//   - The aggregate of an object, if the query has few series and does not call now, and no deletion applies. It saves
+//     the scan if the steps divide the object in the same way.
+//   - The matches of a filtered count in an object of a round, which save the scan for any steps.
+//
+// No answer depends on a cache: a disk that takes over 2 s is a miss, and a task that meets corrupt data is repeated
+// from the bucket.
 package query
 
 import (

@@ -5,6 +5,7 @@ import (
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 )
@@ -17,16 +18,16 @@ func TestDiskAndStopOfAnUnlistedProcessProveNothing(t *testing.T) {
 			start.Node.RPCAddress = "unlisted"
 		}
 		requireRegistration(t, store, start)
-		requireNoError(t, ring.WriteStop(t.Context(), store, start, ring.Stop{}))
+		require.NoError(t, ring.WriteStop(t.Context(), store, start, ring.Stop{}))
 		state := ring.State{ClusterID: "cluster", Version: 1, Fence: 1, Nodes: nodes}
 		state.AddPlacement(ring.Placement{Writable: true, DefaultShardSize: 3}, ring.PlanPartitions(nodes, nil, func(model.NodeID) bool { return true }))
 		r, err := ring.New(state)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = ring.Write(t.Context(), store, ring.Stored{}, r)
-		requireNoError(t, err)
+		require.NoError(t, err)
 
 		holder, err := ring.ReadHolder(t.Context(), store, start.Node.ID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if marker := r.GetValidStopMarker(holder, r.Partitions[0]); (marker != nil) != isListed {
 			t.Errorf("isListed is %t, and the stop marker is %v", isListed, marker)
 		}

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 )
 
@@ -82,10 +83,10 @@ func TestVersion1RingIsRead(t *testing.T) {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
 	_, err := writer.Write(goldentest.Read(t, "v1-ring.json", nil))
-	requireNoError(t, err)
-	requireNoError(t, writer.Close())
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
 	decoded, err := ring.Decode(compressed.Bytes())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected := newGoldenState(); !reflect.DeepEqual(decoded.State, expected) {
 		t.Errorf("expected %+v, actual %+v", expected, decoded.State)
 	}
@@ -97,14 +98,14 @@ func TestVersion1LeaseAndRegistrationAreRead(t *testing.T) {
 		for key, name := range map[string]string{
 			ring.LeaseKey: "v1-lease.json", "ring/nodes/a": registrationName, "versions/ring/nodes/a": "v1-registration-marker.json",
 		} {
-			requireNoError(t, store.Put(t.Context(), key, goldentest.Read(t, name, nil)))
+			require.NoError(t, store.Put(t.Context(), key, goldentest.Read(t, name, nil)))
 		}
 		if lease, err := ring.ReadLease(t.Context(), store); err != nil || lease.Holder != node || lease.RingVersion != 9 {
 			t.Errorf("expected a lease of %+v with ring version 9, actual %+v and error %v", node, lease, err)
 		}
-		requireNoError(t, store.Delete(t.Context(), ring.LeaseKey)) // It would show that the ring is missing.
+		require.NoError(t, store.Delete(t.Context(), ring.LeaseKey)) // It would show that the ring is missing.
 		holder, err := ring.ReadHolder(t.Context(), store, "a")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		next := requireRegistration(t, store, ring.Start{Node: node, Token: "third"})
 		if next.Generation != holder.Node.Generation+1 || next.PreviousStartToken == "" || next.PreviousStop.HasMarker(2) != hasStop {
 			t.Errorf("expected the successor of %s, actual %+v", registrationName, next)

@@ -13,21 +13,15 @@ import (
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireRegistration(t *testing.T, store bucket.Bucket, start ring.Start) ring.Registration {
 	t.Helper()
 	registration, err := ring.Register(t.Context(), store, start)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return registration
 }
 
@@ -76,16 +70,16 @@ func TestEachEvidenceExposesAMissingOrOldRing(t *testing.T) {
 				requireRegistration(t, store, start)
 				if hasOldRing {
 					_, err := ring.Write(t.Context(), store, ring.Stored{}, ringtest.NewRing(t, nodes))
-					requireNoError(t, err)
+					require.NoError(t, err)
 				}
-				requireNoError(t, add(t.Context(), store, &start))
+				require.NoError(t, add(t.Context(), store, &start))
 				start.Token = "second"
 				requireRefusedStart(t, store, start, ring.Key)
 
 				recoveryState, err := ring.ReadRecoveryState(t.Context(), store, nil)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				rebuilt, err := recoveryState.Rebuild(t.Context(), "cluster")
-				requireNoError(t, err)
+				require.NoError(t, err)
 				generation := requireRegistration(t, store, start).Generation
 				if r := rebuilt.Ring; min(r.Version, uint64(r.Partitions[0].ID), generation) <= bound || r.CheckReadable() == nil {
 					t.Fatalf("expected unused numbers and an unreadable ring, actual generation %d and %+v", generation, r.State)
@@ -101,10 +95,10 @@ func TestOldRegistrationIsReportedAndVouchesForNothing(t *testing.T) {
 	for _, node := range nodes {
 		requireRegistration(t, store, ring.Start{Node: node, Token: "first"})
 	}
-	requireNoError(t, ring.WriteStop(t.Context(), store, ring.Start{Node: nodes[0], Token: "first"}, ring.Stop{}))
+	require.NoError(t, ring.WriteStop(t.Context(), store, ring.Start{Node: nodes[0], Token: "first"}, ring.Stop{}))
 	nodes[0].Generation = 2
 	_, err := ring.Write(t.Context(), store, ring.Stored{}, ringtest.NewRing(t, nodes))
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	start := ring.Start{Node: nodes[0], Token: "third"}
 	requireRefusedStart(t, store, start, key)
@@ -116,7 +110,7 @@ func TestOldRegistrationIsReportedAndVouchesForNothing(t *testing.T) {
 		state.RaiseGenerationFloor()
 		return nil
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := requireRegistration(t, store, start); actual.Generation <= 3 || actual.PreviousStartToken != "" || actual.PreviousStop != nil {
 		t.Fatalf("expected an unused generation without a predecessor, actual %+v", actual)
 	}
@@ -130,9 +124,9 @@ func TestStartWithdrawsTheStopForGood(t *testing.T) {
 		2: {Generation: 1, Seen: [...]uint64{1, 2, 3}, Notices: model.NewIDSet(model.ID{Writer: model.Incarnation{7}, Sequence: 4}), PublishedThrough: 5},
 	}}
 	interceptNextWrite(store, loseReply)
-	requireNoError(t, ring.WriteStop(t.Context(), store, first, stop))
+	require.NoError(t, ring.WriteStop(t.Context(), store, first, stop))
 	content, _, err := store.Get(t.Context(), "ring/nodes/a", "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	goldentest.RequireBytes(t, "v2-registration-with-stop.json", content)
 
 	second := ring.Start{Node: first.Node, Token: "second", CheckHolder: func(context.Context, ring.Holder) error { return errInjected }}
@@ -148,10 +142,10 @@ func TestStartWithdrawsTheStopForGood(t *testing.T) {
 func TestRenewalReplacesADeletedLeaseWithoutReusingItsCounter(t *testing.T) {
 	store, node := buckettest.NewMemory(), ringtest.NewNodes(1)[0]
 	lease, err := ring.WriteLease(t.Context(), store, ring.Lease{Counter: 40}, node, 7)
-	requireNoError(t, errors.Join(err, store.Delete(t.Context(), ring.LeaseKey)))
+	require.NoError(t, errors.Join(err, store.Delete(t.Context(), ring.LeaseKey)))
 	for range 2 {
 		lease, err = ring.WriteLease(t.Context(), store, lease, node, 0)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if actual, err := ring.ReadLease(t.Context(), store); actual.Counter != 42 || actual.RingVersion != 7 {
 		t.Fatalf("expected counter 42 and ring version 7, actual %+v, %v", actual, err)
@@ -164,17 +158,17 @@ func TestNoticesOfAStopOutlastARestart(t *testing.T) {
 	requireRegistration(t, store, start)
 	r := ringtest.NewRing(t, nodes)
 	_, err := ring.Write(t.Context(), store, ring.Stored{}, r)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	partition, id := r.Partitions[0].ID, model.ID{Sequence: 4}
 	stop := ring.Stop{Markers: map[model.PartitionID]*replica.StopMarker{partition: {Generation: 1, Notices: model.NewIDSet(id)}}}
-	requireNoError(t, ring.WriteStop(t.Context(), store, start, stop))
+	require.NoError(t, ring.WriteStop(t.Context(), store, start, stop))
 	requireRegistration(t, store, ring.Start{Node: nodes[0], Token: "second"})
 
 	if notices, err := r.ReadStoppedNotices(t.Context(), store, partition); !notices.Contains(id) {
 		t.Errorf("ReadStoppedNotices returned %v, %v, expected %v", notices, err, id)
 	}
 	recoveryState, err := ring.ReadRecoveryState(t.Context(), store, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if notices := recoveryState.ListStoppedNotices(); !notices[partition].Contains(id) {
 		t.Errorf("ListStoppedNotices returned %v, expected %v", notices, id)
 	}
@@ -201,7 +195,7 @@ func TestVerificationBesideTheFirstStartFindsNoDamage(t *testing.T) {
 	problems, err := ring.Verify(t.Context(), firstStartBucket{store, sync.OnceFunc(func() {
 		_, leaseError := ring.WriteLease(t.Context(), store, ring.Lease{}, nodes[0], 0)
 		_, err := ring.Write(t.Context(), store, ring.Stored{}, ringtest.NewRing(t, nodes))
-		requireNoError(t, errors.Join(leaseError, err))
+		require.NoError(t, errors.Join(leaseError, err))
 	})}, nil)
 	if len(problems) > 0 || err != nil {
 		t.Errorf("expected no problem, actual %v, %v", problems, err)

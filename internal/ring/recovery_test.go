@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 )
@@ -15,7 +16,7 @@ func TestRemovalDoesNotHideANodeForWhichARecoveryWaits(t *testing.T) {
 	if err := state.RemoveNode("node-0"); err == nil || !strings.Contains(err.Error(), "declare-lost") {
 		t.Errorf("the removal of the absent node returned %v, expected advice to declare it lost", err)
 	}
-	requireNoError(t, state.RemoveNode("node-1"))
+	require.NoError(t, state.RemoveNode("node-1"))
 	if err := state.CheckReadable(); err == nil || !strings.Contains(err.Error(), "[node-0 node-1]") {
 		t.Errorf("CheckReadable returned %v, expected the absent and the leaving node", err)
 	}

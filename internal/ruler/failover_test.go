@@ -11,6 +11,7 @@ import (
 	prometheusmodel "github.com/prometheus/common/model"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/require"
 	"ringlog/internal/tenant"
 )
 
@@ -28,13 +29,13 @@ func TestTakeoverPerformsTheMissedEvaluations(t *testing.T) {
 	successor.group = failed.group
 	failed.evaluateGroup(t.Context(), startTime.Add(20*time.Second))
 	successor.catchUp(t.Context(), startTime.Add(25*time.Second))
-	requireEqual(t, []int{20, 21, 22, 23, 24, 25}, seconds)
-	requireEqual(t, []int{20, 23}, []int{e.notifications[0].StartsAt.Second(), e.notifications[0].EndsAt.Second()})
+	require.Equal(t, []int{20, 21, 22, 23, 24, 25}, seconds)
+	require.Equal(t, []int{20, 23}, []int{e.notifications[0].StartsAt.Second(), e.notifications[0].EndsAt.Second()})
 }
 
 func TestFailedReadAtATakeoverDoesNotResetFor(t *testing.T) {
 	e := newTestEvaluator(t)
-	requireEqual(t, "ok pending", e.evaluate(e.newRunner(), 0, "a"))
+	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 0, "a"))
 	successor := e.newRunner()
 	successor.store.bucket = unreadableBucket{e.ruler.config.Bucket}
 	runQuery := e.ruler.config.Query
@@ -42,9 +43,9 @@ func TestFailedReadAtATakeoverDoesNotResetFor(t *testing.T) {
 		successor.store.bucket = e.ruler.config.Bucket // Only the read before the evaluation fails.
 		return runQuery(ctx, tenant, expression, instant)
 	}
-	requireEqual(t, "ok pending", e.evaluate(successor, 1, "a", "b"))
-	requireEqual(t, "ok firing 6", e.evaluate(successor, 2, "a", "b"))
-	requireEqual(t, "ok firing 7 7", e.evaluate(successor, 3, "a", "b"))
+	require.Equal(t, "ok pending", e.evaluate(successor, 1, "a", "b"))
+	require.Equal(t, "ok firing 6", e.evaluate(successor, 2, "a", "b"))
+	require.Equal(t, "ok firing 7 7", e.evaluate(successor, 3, "a", "b"))
 }
 
 func TestUnchangedAlertsCostNoBucketRequest(t *testing.T) {
@@ -52,16 +53,16 @@ func TestUnchangedAlertsCostNoBucketRequest(t *testing.T) {
 	runner := e.newRunner()
 	e.evaluate(runner, 0, "a")
 	runner.store.bucket = unreadableBucket{}
-	requireEqual(t, "ok pending", e.evaluate(runner, 1, "a"))
-	requireEqual(t, false, runner.store.hasFailedRead || runner.store.hasFailedWrite)
+	require.Equal(t, "ok pending", e.evaluate(runner, 1, "a"))
+	require.Equal(t, false, runner.store.hasFailedRead || runner.store.hasFailedWrite)
 }
 
 func TestCorruptAlertsAreReplaced(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
-	requireEqual(t, nil, e.ruler.config.Bucket.Put(t.Context(), runner.store.key, []byte("corrupt")))
-	requireEqual(t, "ok pending", e.evaluate(runner, 0, "a"))
-	requireEqual(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
+	require.Equal(t, nil, e.ruler.config.Bucket.Put(t.Context(), runner.store.key, []byte("corrupt")))
+	require.Equal(t, "ok pending", e.evaluate(runner, 0, "a"))
+	require.Equal(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
 }
 
 func TestReceiverOfATenantReplacesTheNodesAndIsNotFollowedToAnother(t *testing.T) {
@@ -75,8 +76,8 @@ func TestReceiverOfATenantReplacesTheNodesAndIsNotFollowedToAnother(t *testing.T
 	e.limits.AlertmanagerURLs = tenant.URLList(server.URL)
 	runner := e.newRunner()
 	e.evaluate(runner, 0, "a")
-	requireEqual(t, "ok firing", e.evaluate(runner, 2, "a"))
-	requireEqual(t, 1, requestCount.Load())
+	require.Equal(t, "ok firing", e.evaluate(runner, 2, "a"))
+	require.Equal(t, 1, requestCount.Load())
 }
 
 func TestPausedEvaluationDoesNotResetFor(t *testing.T) {
@@ -85,22 +86,22 @@ func TestPausedEvaluationDoesNotResetFor(t *testing.T) {
 	e.evaluate(paused, 0)
 	e.evaluate(e.newRunner(), 2, "b")
 	e.evaluate(paused, 1, "a")
-	requireEqual(t, "ok firing 8", e.evaluate(e.newRunner(), 4, "b"))
-	requireEqual(t, "ok firing 6", e.evaluate(paused, 2, "b"))
+	require.Equal(t, "ok firing 8", e.evaluate(e.newRunner(), 4, "b"))
+	require.Equal(t, "ok firing 6", e.evaluate(paused, 2, "b"))
 }
 
 func TestEvaluatorWithOutdatedRulesDoesNotResetFor(t *testing.T) {
 	e := newTestEvaluator(t)
 	outdated, successor := e.newRunner(), e.newRunner()
 	outdated.group.Rules[0].Alert = "Previous"
-	requireEqual(t, nil, e.ruler.setGroup(t.Context(), "acme", "shop", successor.group))
+	require.Equal(t, nil, e.ruler.setGroup(t.Context(), "acme", "shop", successor.group))
 	e.evaluate(successor, 0, "a")
 	outdated.evaluateGroup(t.Context(), startTime.Add(time.Minute))
-	requireEqual(t, 1, len(outdated.reloadSignal))
-	requireEqual(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
+	require.Equal(t, 1, len(outdated.reloadSignal))
+	require.Equal(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
 
-	requireEqual(t, nil, e.ruler.setGroup(t.Context(), "acme", "shop", outdated.group))
-	requireEqual(t, "ok pending", e.evaluate(outdated, 3, "a"))
+	require.Equal(t, nil, e.ruler.setGroup(t.Context(), "acme", "shop", outdated.group))
+	require.Equal(t, "ok pending", e.evaluate(outdated, 3, "a"))
 }
 
 func TestNodeWithoutTheBucketHandsOverToOneWithIt(t *testing.T) {
@@ -115,7 +116,7 @@ func TestNodeWithoutTheBucketHandsOverToOneWithIt(t *testing.T) {
 	for index, expected := range []string{"err firing 7", "err firing"} {
 		canCallerReadBucket := index == 1
 		canEvaluate, err := e.ruler.serveCanEvaluate(t.Context(), canCallerReadBucket)
-		requireEqual(t, []any{!canCallerReadBucket, nil}, []any{canEvaluate, err})
-		requireEqual(t, expected, e.evaluate(runner, 3+index))
+		require.Equal(t, []any{!canCallerReadBucket, nil}, []any{canEvaluate, err})
+		require.Equal(t, expected, e.evaluate(runner, 3+index))
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/tenant"
 )
 
@@ -63,8 +64,8 @@ func TestAlertsOfATenantStayWithinTheLimit(t *testing.T) {
 				if size > maxTenantAlertBytes {
 					t.Fatalf("minute %d: the alerts have %d bytes; the limit is %d", minute, size, maxTenantAlertBytes)
 				}
-				requireEqual(t, int64(size), tenant.tenantAlertBytes.Load())
-				requireEqual(t, min(groupCount, 3), healthyCount)
+				require.Equal(t, int64(size), tenant.tenantAlertBytes.Load())
+				require.Equal(t, min(groupCount, 3), healthyCount)
 			}
 		})
 	}
@@ -79,12 +80,12 @@ func TestAlertsOfAllTenantsShareAQuota(t *testing.T) {
 	}
 	e.ruler.runners.Store(&runners)
 	largePod := strings.Repeat("x", 64<<10)
-	requireEqual(t, "ok pending", e.evaluate(e.newRunner(), 0, largePod))
-	requireEqual(t, true, e.ruler.nodeAlertBytes.Swap(16<<20) > int64(len(largePod)))
+	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 0, largePod))
+	require.Equal(t, true, e.ruler.nodeAlertBytes.Swap(16<<20) > int64(len(largePod)))
 	runner := e.newRunner()
-	requireEqual(t, "ok inactive", e.evaluate(runner, 1))
-	requireEqual(t, "err inactive", e.evaluate(runner, 2, largePod))
-	requireEqual(t, "ok pending", e.evaluate(runner, 3, "small"))
+	require.Equal(t, "ok inactive", e.evaluate(runner, 1))
+	require.Equal(t, "err inactive", e.evaluate(runner, 2, largePod))
+	require.Equal(t, "ok pending", e.evaluate(runner, 3, "small"))
 }
 
 func TestWriteRequestsAreBoundedByBytes(t *testing.T) {
@@ -102,6 +103,6 @@ func TestWriteRequestsAreBoundedByBytes(t *testing.T) {
 	defer server.Close()
 	ruler := newTestEvaluator(t).ruler
 	ruler.config.RemoteWriteURLs = tenant.URLList(server.URL)
-	requireEqual(t, nil, ruler.newRemoteWriter("acme").recordSeries(t.Context(), rule, newNumberedSeries("", seriesCount)))
-	requireEqual(t, seriesCount, receivedCount)
+	require.Equal(t, nil, ruler.newRemoteWriter("acme").recordSeries(t.Context(), rule, newNumberedSeries("", seriesCount)))
+	require.Equal(t, seriesCount, receivedCount)
 }

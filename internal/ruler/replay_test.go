@@ -12,6 +12,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/status"
 )
 
@@ -31,7 +32,7 @@ func TestReplayAgreesWithTheEvaluator(t *testing.T) {
 	}
 	firings, err := ReplayRule(runner.group, runner.group.Rules[0], startTime, startTime.Add(lastMinute*time.Minute),
 		func(_ string, start, end time.Time, step time.Duration) ([]logql.Series, error) {
-			requireEqual(t, 50, start.Second())
+			require.Equal(t, 50, start.Second())
 			series := logql.Series{Labels: model.Labels{{Name: "pod", Value: "a"}}}
 			for instant := start; !instant.After(end); instant = instant.Add(step) {
 				if isPresent[int(instant.Sub(startTime).Round(step)/step)] {
@@ -47,7 +48,7 @@ func TestReplayAgreesWithTheEvaluator(t *testing.T) {
 		now := startTime.Add(time.Duration(minute) * time.Minute)
 		actual[minute] = slices.ContainsFunc(firings, func(f Firing) bool { return !now.Before(f.Start) && (f.End.IsZero() || now.Before(f.End)) })
 	}
-	requireEqual(t, expected, actual)
+	require.Equal(t, expected, actual)
 }
 
 const flowGroup = "{name: g, rules: [{alert: A, expr: vector(1)}]}"
@@ -77,11 +78,11 @@ func FuzzAcceptedGroupCanBeStoredAndEvaluated(f *testing.F) {
 		if group, err := parseTestGroup(text); err == nil {
 			groups = append(groups, group)
 		} else {
-			requireEqual(t, status.InvalidArgument, status.GetCode(err))
+			require.Equal(t, status.InvalidArgument, status.GetCode(err))
 		}
 		codec := newRulesDocument(nil, "").Codec
 		data, err := codec.Encode(Namespaces{"n": groups}, 1)
-		requireEqual(t, nil, err)
+		require.Equal(t, nil, err)
 		decoded, _, err := codec.Decode(data)
 		if difference := cmp.Diff(groups, decoded["n"], cmpopts.EquateEmpty()); difference != "" || err != nil {
 			t.Fatalf("error %v; -parsed +stored:\n%s", err, difference)
@@ -89,7 +90,7 @@ func FuzzAcceptedGroupCanBeStoredAndEvaluated(f *testing.F) {
 		for _, group := range groups {
 			if rule := group.Rules[0]; rule.Alert != "" {
 				_, err := buildAlerts(rule, newNumberedSeries("", 1), maxTenantAlertBytes, nil)
-				requireEqual(t, nil, err)
+				require.Equal(t, nil, err)
 			}
 		}
 	})

@@ -11,14 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/go-cmp/cmp"
-
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/clock"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
@@ -44,13 +43,6 @@ var startTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func parseTestGroup(text string) (Group, error) {
 	return ParseGroup([]byte(text), func() error { return nil })
-}
-
-func requireEqual[Value any](t *testing.T, expected, actual Value) {
-	t.Helper()
-	if difference := cmp.Diff(expected, actual); difference != "" {
-		t.Fatalf("-expected +actual:\n%s", difference)
-	}
 }
 
 func TestInvalidGroupsAreRefusedWithTheirCause(t *testing.T) {
@@ -107,7 +99,7 @@ func newTestEvaluator(t *testing.T) *testEvaluator {
 		GetLimits:   func(string) tenant.Limits { return e.limits },
 		Bucket:      buckettest.NewMemory(), Clock: clock.System, Scheduler: sched.New(1), Logger: slog.Default(),
 		Query: func(_ context.Context, _, _ string, instant time.Time) (result logql.Result, _ error) {
-			requireEqual(t, 50, instant.Second())
+			require.Equal(t, 50, instant.Second())
 			for _, pod := range e.pods {
 				result.Series = append(result.Series, logql.Series{Labels: model.Labels{{Name: "pod", Value: pod}}, Points: []logql.Point{{Value: 2048}}})
 			}
@@ -120,7 +112,7 @@ func newTestEvaluator(t *testing.T) *testEvaluator {
 // newRunner returns the runner of another node.
 func (e *testEvaluator) newRunner() *groupRunner {
 	group, err := parseTestGroup(exampleGroup)
-	requireEqual(e.t, nil, err)
+	require.Equal(e.t, nil, err)
 	id := groupID{"shop", group.Name}
 	runner := &groupRunner{tenantRunner: newTenantRunner(e.ruler, "acme"), id: id, group: group, store: newAlertStore(e.ruler.config.Bucket, "acme", id)}
 	runner.last.Store(&evaluation{})
@@ -152,7 +144,7 @@ func TestAlertLifeCycleContinuesOnAnyNode(t *testing.T) {
 				{"a", "ok pending"}, {"", "ok inactive"}, {"a", "ok pending"}, {"a", "ok pending"}, {"a", "ok firing 8"},
 				{"a b c", "err firing 9"}, {"", "ok firing 10"}, {"a", "ok firing 11"}, {"", "ok firing 12"}, {"", "ok inactive 9"}, {"", "ok inactive"},
 			} {
-				requireEqual(t, step.expected, e.evaluate(runners[minute%len(runners)], minute, strings.Fields(step.pods)...))
+				require.Equal(t, step.expected, e.evaluate(runners[minute%len(runners)], minute, strings.Fields(step.pods)...))
 			}
 		})
 	}
@@ -168,11 +160,11 @@ func TestAlertFiresWithoutTheBucketAndSurvivesFailedQueries(t *testing.T) {
 	e := newTestEvaluator(t)
 	e.ruler.config.Bucket = unreadableBucket{}
 	runner := e.newRunner()
-	requireEqual(t, "ok pending", e.evaluate(runner, 0, "a"))
-	requireEqual(t, "ok firing 6", e.evaluate(runner, 2, "a"))
+	require.Equal(t, "ok pending", e.evaluate(runner, 0, "a"))
+	require.Equal(t, "ok firing 6", e.evaluate(runner, 2, "a"))
 	e.queryErr = status.Errorf(status.Timeout, "timeout")
-	requireEqual(t, "err firing 7", e.evaluate(runner, 3))
-	requireEqual(t, []notification{{
+	require.Equal(t, "err firing 7", e.evaluate(runner, 3))
+	require.Equal(t, []notification{{
 		Labels:      map[string]string{"alertname": "ManyErrors", "pod": "a", "severity": "page", "tenant": "acme", "exported_tenant": "other"},
 		Annotations: map[string]string{"summary": "A has 2.048k, 2ki"}, StartsAt: startTime, EndsAt: startTime.Add(7 * time.Minute),
 	}}, e.notifications)
@@ -200,7 +192,7 @@ func TestFormatsMatchGoldenFiles(t *testing.T) {
 		e.evaluate(runner, minute, pods...)
 	}
 	alerts, _, err := e.ruler.config.Bucket.Get(t.Context(), runner.store.key, "")
-	requireEqual(t, nil, err)
+	require.Equal(t, nil, err)
 	goldentest.RequireBytes(t, "v1.alerts", fmt.Appendf(nil, "%s\n%s\n", runner.store.key, alerts))
 
 	codec := e.ruler.getRulesDocument("acme").Codec

@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/parallel"
+	"ringlog/internal/require"
 )
 
 var smallGroup = Group{Name: "g", Rules: []Rule{{Alert: "A", Expression: "vector(1)"}}}
@@ -15,7 +16,7 @@ var smallGroup = Group{Name: "g", Rules: []Rule{{Alert: "A", Expression: "vector
 func readIndex(t *testing.T, r *Ruler) []string {
 	t.Helper()
 	index, err := newTenantIndex(r.config.Bucket).readOrRebuild(t.Context(), document.Snapshot[[]string]{})
-	requireEqual(t, nil, err)
+	require.Equal(t, nil, err)
 	return index.Value
 }
 
@@ -25,15 +26,15 @@ func TestIndexListsConcurrentTenantsAndIsRebuiltAfterDamage(t *testing.T) {
 	for index := range 50 {
 		tenants = append(tenants, fmt.Sprintf("Tenant.%02d", index))
 	}
-	requireEqual(t, nil, parallel.Runner{}.RunTasks(len(tenants), len(tenants), func(index int) error {
+	require.Equal(t, nil, parallel.Runner{}.RunTasks(len(tenants), len(tenants), func(index int) error {
 		return r.setGroup(t.Context(), tenants[index], "shop", smallGroup)
 	}))
-	requireEqual(t, tenants, readIndex(t, r))
-	requireEqual(t, nil, r.config.Bucket.Delete(t.Context(), indexKey))
-	requireEqual(t, tenants, readIndex(t, r))
-	requireEqual(t, nil, r.config.Bucket.Put(t.Context(), indexKey, []byte("corrupt")))
-	requireEqual(t, nil, r.setGroup(t.Context(), "last", "shop", smallGroup))
-	requireEqual(t, append(tenants, "last"), readIndex(t, r))
+	require.Equal(t, tenants, readIndex(t, r))
+	require.Equal(t, nil, r.config.Bucket.Delete(t.Context(), indexKey))
+	require.Equal(t, tenants, readIndex(t, r))
+	require.Equal(t, nil, r.config.Bucket.Put(t.Context(), indexKey, []byte("corrupt")))
+	require.Equal(t, nil, r.setGroup(t.Context(), "last", "shop", smallGroup))
+	require.Equal(t, append(tenants, "last"), readIndex(t, r))
 }
 
 func TestRolledBackRulesAreReportedUntilARestoreOrADeletion(t *testing.T) {
@@ -43,30 +44,30 @@ func TestRolledBackRulesAreReportedUntilARestoreOrADeletion(t *testing.T) {
 		func(r *Ruler) error { return FinishRestore(t.Context(), r.config.Bucket) },
 	} {
 		r := newTestEvaluator(t).ruler
-		requireEqual(t, nil, r.setGroup(t.Context(), "acme", "first", smallGroup))
+		require.Equal(t, nil, r.setGroup(t.Context(), "acme", "first", smallGroup))
 		old, _, err := r.config.Bucket.Get(t.Context(), key, "")
-		requireEqual(t, nil, err)
-		requireEqual(t, nil, r.setGroup(t.Context(), "acme", "second", smallGroup))
-		requireEqual(t, nil, r.config.Bucket.Put(t.Context(), key, old))
-		requireEqual(t, true, document.IsDamage(VerifyDocument(t.Context(), r.config.Bucket, key)))
-		requireEqual(t, true, document.IsDamage(r.setGroup(t.Context(), "acme", "third", smallGroup)))
-		requireEqual(t, nil, repair(r))
+		require.Equal(t, nil, err)
+		require.Equal(t, nil, r.setGroup(t.Context(), "acme", "second", smallGroup))
+		require.Equal(t, nil, r.config.Bucket.Put(t.Context(), key, old))
+		require.Equal(t, true, document.IsDamage(VerifyDocument(t.Context(), r.config.Bucket, key)))
+		require.Equal(t, true, document.IsDamage(r.setGroup(t.Context(), "acme", "third", smallGroup)))
+		require.Equal(t, nil, repair(r))
 		namespaces, err := r.readRules(t.Context(), "acme")
-		requireEqual(t, nil, err)
-		requireEqual(t, expectedCount, len(namespaces))
+		require.Equal(t, nil, err)
+		require.Equal(t, expectedCount, len(namespaces))
 	}
 }
 
 func TestTenantDeletionRemovesTheStoredAlerts(t *testing.T) {
 	e := newTestEvaluator(t)
 	e.evaluate(e.newRunner(), 0, "a")
-	requireEqual(t, nil, e.ruler.DeleteTenant(t.Context(), "acme"))
-	requireEqual(t, "ok pending", e.evaluate(e.newRunner(), 2, "a"))
+	require.Equal(t, nil, e.ruler.DeleteTenant(t.Context(), "acme"))
+	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 2, "a"))
 }
 
 func TestRulesBeyondTheTenantsLimitAreRefused(t *testing.T) {
 	r := newTestEvaluator(t).ruler
-	requireEqual(t, nil, r.setGroup(t.Context(), "acme", "first", Group{Name: "g", Rules: make([]Rule, maxRuleCount)}))
+	require.Equal(t, nil, r.setGroup(t.Context(), "acme", "first", Group{Name: "g", Rules: make([]Rule, maxRuleCount)}))
 	if err := r.setGroup(t.Context(), "acme", "second", smallGroup); err == nil || !strings.Contains(err.Error(), "1001 rules") {
 		t.Errorf("expected an error with the rule count, actual %v", err)
 	}
@@ -77,6 +78,6 @@ func TestInactiveTenantSendsAndStoresNoAlert(t *testing.T) {
 	runner := e.newRunner()
 	e.evaluate(runner, 0, "a")
 	e.inactiveErr = errors.New("deleted")
-	requireEqual(t, "ok pending", e.evaluate(runner, 2, "a"))
-	requireEqual(t, startTime, runner.store.stored.Time)
+	require.Equal(t, "ok pending", e.evaluate(runner, 2, "a"))
+	require.Equal(t, startTime, runner.store.stored.Time)
 }

@@ -6,15 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/require"
+
 	"github.com/google/go-cmp/cmp"
 )
 
-func checkEqual(t *testing.T, expected, actual any) {
-	t.Helper()
-	if difference := cmp.Diff(expected, actual); difference != "" {
-		t.Fatalf("-expected +actual:\n%s", difference)
-	}
-}
+var checkEqual = require.Equal[any]
 
 func TestParseFileAcceptsYAMLVariants(t *testing.T) {
 	month := Overrides{BaselineBytesPerSecond: 4 << 20, Retention: Duration(720 * time.Hour)}

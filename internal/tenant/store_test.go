@@ -18,15 +18,11 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/status"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 // fakeCluster has data of the tenants whose ID does not start with "new".
 type fakeCluster struct{ isNodeMissing atomic.Bool }

@@ -13,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
@@ -66,12 +67,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	waittest.WaitUntil(t, testTimeout, description, condition)
 }
 
-func assertCode(t *testing.T, err error, expected status.Code) {
-	t.Helper()
-	if err == nil || status.GetCode(err) != expected {
-		t.Fatalf("expected an error with code %d, actual %v", expected, err)
-	}
-}
+var assertCode = require.ErrorCode
 
 func TestConcurrentMessagesOfAllSizesArriveIntact(t *testing.T) {
 	sizes := []int{0, 1, 4076, 4096, 4097, 32748, 32768, 32769, 300_000, 5_000_000}

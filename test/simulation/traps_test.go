@@ -14,7 +14,7 @@ import (
 	"ringlog/internal/ring"
 )
 
-// Each test here scripts a counterexample of docs/guarantees.md. scripts/check-mutations shows that it fails without its
+// Each test here scripts a counterexample of test/traps.md. scripts/check-mutations shows that it fails without its
 // rule.
 
 // trapRange starts late enough that a query reads the manifest only if a watermark demands it.

@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/membership"
@@ -163,13 +164,6 @@ func waitUntilSettled(t *testing.T, nodes []*testNode, partitionCount int) {
 	}
 }
 
-func assertCode(t *testing.T, err error, expected status.Code) {
-	t.Helper()
-	if err == nil || status.GetCode(err) != expected {
-		t.Fatalf("expected an error with code %d, actual %v", expected, err)
-	}
-}
-
 func TestNodesThatStartTogetherShareTheFirstRing(t *testing.T) {
 	_, nodes := startCluster(t, 10, controller.Config{ExpectedNodeCount: 10})
 	view, err := nodes[4].GetStatus(t.Context())
@@ -189,8 +183,8 @@ func TestNodesThatStartTogetherShareTheFirstRing(t *testing.T) {
 func TestGrowThenRemoveTheController(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	c, nodes := startCluster(t, 3, controller.Config{})
-	assertCode(t, nodes[0].RemoveNode(t.Context(), "node-1"), status.Conflict)
-	assertCode(t, nodes[0].RemoveNode(t.Context(), "absent"), status.NotFound)
+	require.ErrorCode(t, nodes[0].RemoveNode(t.Context(), "node-1"), status.Conflict)
+	require.ErrorCode(t, nodes[0].RemoveNode(t.Context(), "absent"), status.NotFound)
 	start := time.Now()
 	nodes = append(nodes, c.startNode(3), c.startNode(4))
 	waitUntilSettled(t, nodes, 5)
@@ -238,8 +232,8 @@ func TestDeclareLostReplacesPartitionsWithoutQuorum(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
 	holder, others := c.splitByController(nodes)
-	assertCode(t, holder.DeclareLost(t.Context(), others[0].node.ID), status.Conflict)
-	assertCode(t, holder.DeclarePartitionLost(t.Context(), 1), status.Conflict)
+	require.ErrorCode(t, holder.DeclareLost(t.Context(), others[0].node.ID), status.Conflict)
+	require.ErrorCode(t, holder.DeclarePartitionLost(t.Context(), 1), status.Conflict)
 	for _, n := range others {
 		n.stop()
 		if err := holder.DeclareLost(t.Context(), n.node.ID); err != nil {
@@ -267,7 +261,7 @@ func TestRunningNodeThatRefusesPollsIsNotDeclaredLost(t *testing.T) {
 			t.Errorf("the replica on %s is lost = %t, expected %t", id, partition.Lost[rank], expected)
 		}
 	}
-	assertCode(t, holder.DeclareLost(t.Context(), faulty.node.ID), status.Conflict)
+	require.ErrorCode(t, holder.DeclareLost(t.Context(), faulty.node.ID), status.Conflict)
 }
 
 func TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost(t *testing.T) {
@@ -276,7 +270,7 @@ func TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost(t *testing.T) {
 	blocked := others[0]
 	blocked.closeServer()
 	others[1].blockedPeer.Store(&blocked.node.ID)
-	assertCode(t, holder.DeclareLost(t.Context(), blocked.node.ID), status.Conflict)
+	require.ErrorCode(t, holder.DeclareLost(t.Context(), blocked.node.ID), status.Conflict)
 	others[1].blockedPeer.Store(nil)
 	if err := holder.DeclareLost(t.Context(), blocked.node.ID); err != nil {
 		t.Errorf("the node no longer calls a peer, but was not declared lost: %v", err)
@@ -304,11 +298,11 @@ func TestBucketOutageKeepsTheRingAndDelaysChanges(t *testing.T) {
 	c.bucket.SetHook(func(context.Context, bucket.Operation, string, func() error) error {
 		return errors.New("injected outage")
 	})
-	assertCode(t, nodes[0].RemoveNode(t.Context(), "node-3"), status.Unavailable)
+	require.ErrorCode(t, nodes[0].RemoveNode(t.Context(), "node-3"), status.Unavailable)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	_, err := nodes[0].WaitForVersion(ctx, 2)
-	assertCode(t, err, status.Unavailable)
+	require.ErrorCode(t, err, status.Unavailable)
 	if view, err := nodes[1].GetStatus(t.Context()); err != nil || view.Version != 1 {
 		t.Fatalf("expected the status of version 1, actual %+v, %v", view, err)
 	}
@@ -371,7 +365,7 @@ func TestRemovalDoesNotCountADeadIngester(t *testing.T) {
 	c, nodes := startCluster(t, 4, controller.Config{ExpectedNodeCount: 4})
 	holder, others := c.splitByController(nodes)
 	others[0].stop()
-	assertCode(t, holder.RemoveNode(t.Context(), others[1].node.ID), status.Conflict)
+	require.ErrorCode(t, holder.RemoveNode(t.Context(), others[1].node.ID), status.Conflict)
 	if err := holder.RemoveNode(t.Context(), others[0].node.ID); err != nil {
 		t.Fatalf("expected the removal of the dead node to succeed, actual %v", err)
 	}
@@ -379,8 +373,8 @@ func TestRemovalDoesNotCountADeadIngester(t *testing.T) {
 
 func TestRefusedRemovalOfSeveralNodesRemovesNone(t *testing.T) {
 	_, nodes := startCluster(t, 4, controller.Config{ExpectedNodeCount: 4})
-	assertCode(t, nodes[0].RemoveNode(t.Context(), "node-1", "node-2"), status.Conflict)
-	assertCode(t, nodes[0].RemoveNode(t.Context(), "node-1", "absent"), status.NotFound)
+	require.ErrorCode(t, nodes[0].RemoveNode(t.Context(), "node-1", "node-2"), status.Conflict)
+	require.ErrorCode(t, nodes[0].RemoveNode(t.Context(), "node-1", "absent"), status.NotFound)
 	if node, _ := nodes[0].Current().GetNode("node-1"); node.State != ring.StateActive {
 		t.Fatalf("expected state active, actual %v", node.State)
 	}

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/storage/verify"
@@ -22,19 +23,9 @@ import (
 
 var errInjected = errors.New("injected fault")
 
-func requireErrorIs(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("expected error %v, actual %v", expected, actual)
-	}
-}
+var requireErrorIs = require.ErrorIs
 
-func requireErrorContains(t *testing.T, actual error, expected string) {
-	t.Helper()
-	if actual == nil || !strings.Contains(actual.Error(), expected) {
-		t.Fatalf("expected an error with %q, actual %v", expected, actual)
-	}
-}
+var requireErrorContains = require.ErrorContains
 
 func newReporter(t *testing.T) *Reporter { return &Reporter{Printf: t.Logf} }
 

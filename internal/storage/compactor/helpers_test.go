@@ -20,6 +20,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/verify"
@@ -27,12 +28,7 @@ import (
 
 var errInjected = errors.New("injected fault")
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func requireErrorNaming(t testing.TB, err error, key string) {
 	t.Helper()

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/tenant"
@@ -63,12 +64,7 @@ type testProcess struct {
 	voteRequestCount atomic.Int64
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func startCluster(t *testing.T, nodeCount int, seed uint64) (*testCluster, []*testProcess) {
 	c := &testCluster{

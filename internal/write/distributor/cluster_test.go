@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/go-cmp/cmp"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/block"
@@ -22,6 +21,7 @@ import (
 	"ringlog/internal/peer"
 	"ringlog/internal/push"
 	"ringlog/internal/quorum"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/sched"
@@ -230,12 +230,7 @@ func checkNoError(t *testing.T, err error) {
 	}
 }
 
-func checkEqual(t *testing.T, expected, actual any) {
-	t.Helper()
-	if !cmp.Equal(expected, actual) {
-		t.Fatalf("-expected +actual:\n%.2000s", cmp.Diff(expected, actual))
-	}
-}
+var checkEqual = require.Equal[any]
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
