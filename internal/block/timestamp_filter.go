@@ -34,7 +34,8 @@ func (t *TimestampSet) locateBit(timestamp int64) (index, mask uint64) {
 	return index, 1 << (fraction >> 58)
 }
 
-func (t *TimestampSet) contains(timestamp int64) bool {
+// Contains reports whether t has timestamp.
+func (t *TimestampSet) Contains(timestamp int64) bool {
 	if index, mask := t.locateBit(timestamp); t.filter[index]&mask == 0 {
 		return false
 	}
@@ -70,6 +71,6 @@ func (s *Scanner) mayHaveSelectedTimestamp(r *Rows) (bool, error) {
 		return false, err
 	}
 	return slices.ContainsFunc(r.Timestamps, func(timestamp int64) bool {
-		return timeRange.Contains(timestamp) && (required == nil || required.contains(timestamp))
+		return timeRange.Contains(timestamp) && (required == nil || required.Contains(timestamp))
 	}), nil
 }

@@ -31,10 +31,12 @@ type FingerprintList struct {
 	hashes, keyNumbers []int64
 	// Source i has the runs from sourceOffsets[i] to sourceOffsets[i+1].
 	sourceOffsets []uint32
-	keys          frame.Strings
+	// keys holds stream keys, and results of getServicePrefix. They only narrow the objects and blocks that a probe reads.
+	keys frame.Strings
 
-	// numbersByKey and isRunOpen serve only to build the list.
+	// numbersByKey, key and isRunOpen serve only to build the list.
 	numbersByKey map[string]int64
+	key          []byte
 	isRunOpen    bool
 }
 
@@ -54,7 +56,11 @@ func NewFingerprintList() *FingerprintList {
 	return l
 }
 
-func (l *FingerprintList) internKey(key model.StreamKey) int64 {
+// internKey returns the number of key or, once the keys take maxKeyBytes, that of its service.
+func (l *FingerprintList) internKey(key model.StreamKey, maxKeyBytes int64) int64 {
+	if l.getKeyMemoryBytes() >= maxKeyBytes {
+		key = getServicePrefix(key)
+	}
 	number := l.numbersByKey[string(key)]
 	if number == noKey {
 		l.keys.Append(key)
@@ -78,15 +84,19 @@ func (l *FingerprintList) add(fingerprint probe.Fingerprint, keyNumber int64) {
 	l.runOffsets[len(l.hashes)] = uint32(len(l.timestamps))
 }
 
-// AddRows adds the selected rows to the current source, with their keys if they lie in probedRange.
-func (l *FingerprintList) AddRows(rows *block.Rows, probedRange model.TimeRange) error {
+// AddRows adds the selected rows to the current source, with their keys if they lie in probedRange. Once the keys take
+// maxKeyBytes of memory, it adds only the services of further keys.
+func (l *FingerprintList) AddRows(rows *block.Rows, probedRange model.TimeRange, maxKeyBytes int64) error {
 	if err := rows.Load(block.PartIdentity); err != nil {
 		return err
 	}
-	for _, span := range rows.Spans {
-		key := rows.GetKey(span.Stream)
-		keyHash := probe.HashKey(key)
-		keyNumber := int64(noKey)
+	var keyHash uint32
+	var keyNumber int64
+	for index, span := range rows.Spans {
+		if index == 0 || span.Stream != rows.Spans[index-1].Stream {
+			l.key = rows.AppendKey(l.key[:0], span.Stream)
+			keyHash, keyNumber = probe.HashKey(l.key), noKey
+		}
 		for row := span.From; row < span.To; row++ {
 			fingerprint := probe.Fingerprint{Timestamp: rows.Timestamps[row], Hash: probe.HashRow(rows, row, keyHash)}
 			if !probedRange.Contains(fingerprint.Timestamp) {
@@ -94,7 +104,7 @@ func (l *FingerprintList) AddRows(rows *block.Rows, probedRange model.TimeRange)
 				continue
 			}
 			if keyNumber == noKey {
-				keyNumber = l.internKey(key)
+				keyNumber = l.internKey(l.key, maxKeyBytes)
 			}
 			l.add(fingerprint, keyNumber)
 		}
@@ -110,7 +120,20 @@ func (l *FingerprintList) EndSource() {
 
 // GetMemoryBytes returns the coordinator's memory for l.
 func (l *FingerprintList) GetMemoryBytes() int64 {
-	return int64(FingerprintBytes*len(l.timestamps) + runBytes*len(l.hashes) + keyBytes*l.keys.Len() + 2*l.keys.Size())
+	return int64(FingerprintBytes*len(l.timestamps)+runBytes*len(l.hashes)) + l.getKeyMemoryBytes()
+}
+
+func (l *FingerprintList) getKeyMemoryBytes() int64 {
+	return int64(keyBytes*l.keys.Len() + 2*l.keys.Size())
+}
+
+// CollectFingerprints returns those of all sources.
+func (l *FingerprintList) CollectFingerprints() []probe.Fingerprint {
+	fingerprints := make([]probe.Fingerprint, 0, len(l.timestamps))
+	for _, fingerprint := range ListFingerprints(l) {
+		fingerprints = append(fingerprints, fingerprint)
+	}
+	return fingerprints
 }
 
 func (l *FingerprintList) getTimestamps(run int) []int64 {

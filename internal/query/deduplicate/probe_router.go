@@ -7,7 +7,9 @@ import (
 	"slices"
 	"sort"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/storage/probe"
 )
@@ -26,6 +28,21 @@ type probedEntry struct {
 	hash      uint32
 	// stream is an index in keys.
 	stream uint32
+}
+
+// getServicePrefix returns the first field of key, which stands for every key that begins with it. A range of keys has such a key
+// only if it contains the prefix, or if its first key has that prefix.
+func getServicePrefix(key []byte) []byte {
+	if index := bytes.IndexByte(key, model.KeySeparator); index >= 0 {
+		return key[:index+1]
+	}
+	return key
+}
+
+// OverlapsBlock reports whether the block of info may hold an entry of set, which is a result of BuildSet.
+func OverlapsBlock(set probe.Set, info *block.Info) bool {
+	service := getServicePrefix(info.FirstKey)
+	return set.Overlaps(service, service, info.TimeRange) || set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange)
 }
 
 // NewProbeRouter returns the router of the fingerprints that have a key.
@@ -75,10 +92,11 @@ func (r *ProbeRouter) listEntries(object *catalog.Object) iter.Seq[int] {
 		from, _ := slices.BinarySearchFunc(r.keys, object.MinKey, bytes.Compare)
 		// Empty keys are unknown bounds.
 		to := sort.Search(len(r.keys), func(index int) bool { return len(object.MaxKey) > 0 && bytes.Compare(r.keys[index], object.MaxKey) > 0 })
+		service, hasService := slices.BinarySearchFunc(r.keys, getServicePrefix(object.MinKey), bytes.Compare)
 		timeRange := object.Section.TimeRange
 		index := sort.Search(len(r.entries), func(index int) bool { return r.entries[index].timestamp >= timeRange.Min })
-		for ; from < to && index < len(r.entries) && r.entries[index].timestamp <= timeRange.Max; index++ {
-			if stream := int(r.entries[index].stream); from <= stream && stream < to && !yield(index) {
+		for ; (from < to || hasService) && index < len(r.entries) && r.entries[index].timestamp <= timeRange.Max; index++ {
+			if stream := int(r.entries[index].stream); (from <= stream && stream < to || hasService && stream == service) && !yield(index) {
 				return
 			}
 		}
@@ -120,7 +138,7 @@ func (r *ProbeRouter) SelectEntries(objects []plan.Source) *FingerprintList {
 	return list
 }
 
-// BuildSet converts a result of SelectEntries.
+// BuildSet converts a result of SelectEntries for OverlapsBlock. A key may stand for a whole service.
 func (l *FingerprintList) BuildSet() probe.Set {
 	set := make(probe.Set, l.keys.Len())
 	for run, number := range l.keyNumbers {

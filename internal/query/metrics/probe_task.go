@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
+	"ringlog/internal/model"
 	"ringlog/internal/query/deduplicate"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/worker"
@@ -35,7 +36,8 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 		objectKey, blocks := p.task.Sections[position].Key, index.GetBlocks()
 		for blockIndex := range blocks {
 			info := &blocks[blockIndex]
-			if set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) && !p.isOutsideShard(block.Ref{Object: objectKey, Info: info}) {
+			if p.parameters.Cell.OverlapsKeys(info.FirstKey, info.LastKey) && deduplicate.OverlapsBlock(set, info) &&
+				!p.isOutsideShard(block.Ref{Object: objectKey, Info: info}) {
 				selected = append(selected, *info)
 				firstEntries = append(firstEntries, entryCount)
 			}
@@ -50,7 +52,18 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return set.VisitCandidates(refs, p.task.NewFetchFunc(ctx), func(rows *block.Rows) (err error) {
+	candidates := deduplicate.NewCandidateSet(list.CollectFingerprints())
+	scanner := p.task.NewScanner(block.ScanOptions{
+		KeyRange: p.parameters.Cell.Keys, TimeRange: model.AllTime, Timestamps: candidates.Timestamps, SkipLines: true, SkipMetadata: true,
+		Checkpoint: func() error { return p.task.Checkpoint(ctx) },
+	})
+	defer scanner.Close()
+	var marks []bool
+	return scanner.ScanBlocks(refs, p.task.NewFetchFunc(ctx), func(rows *block.Rows) (err error) {
+		if marks, err = candidates.MarkRows(marks, rows); err != nil {
+			return err
+		}
+		rows.KeepRows(marks)
 		if err := cmp.Or(p.cacheOrigins(refs[rows.Block], rows), p.keepShardRows(rows)); err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"ringlog/internal/block"
-	"ringlog/internal/block/frame"
 	"ringlog/internal/logql"
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
@@ -28,8 +27,7 @@ type scanTask struct {
 	aggregates  *memory.Cache[aggregateKey, *metric.Fragment]
 	// newMatches holds the lists that the scan builds.
 	newMatches map[*snapshot.Section]*matchList
-	// candidates is sorted.
-	candidates []probe.Fingerprint
+	candidates deduplicate.CandidateSet
 	// duplicateCounts holds the elements of Duplicates that have not been found yet.
 	duplicateCounts map[deduplicate.Copy]int
 	// baseCopies holds those of them that the base has.
@@ -103,10 +101,10 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 		return options, err
 	}
 	if s.readsOnlyCandidates() {
-		options.Timestamps = block.NewTimestampSet(probe.AppendTimestamps(nil, s.candidates))
+		options.Timestamps = s.candidates.Timestamps
 	}
 	// Only Partial.AddRows loads timestamps on demand.
-	options.SkipTimes = leaf != nil && len(s.candidates)+len(parameters.CachesMatches) == 0 && !s.dependsOnOrder
+	options.SkipTimes = leaf != nil && len(s.candidates.Sorted)+len(parameters.CachesMatches) == 0 && !s.dependsOnOrder
 	if len(parameters.CachesMatches) > 0 {
 		err = s.countCachedMatches()
 	} else if len(parameters.Summaries) > 0 {
@@ -119,14 +117,13 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 }
 
 func (s *scanTask) decodeCandidates() error {
+	var fingerprints []probe.Fingerprint
 	if s.parameters.Step == stepIdentify {
 		list, err := deduplicate.DecodeFingerprints(s.parameters.Candidates, 1)
 		if err != nil {
 			return err
 		}
-		for _, fingerprint := range deduplicate.ListFingerprints(list) {
-			s.candidates = append(s.candidates, fingerprint)
-		}
+		fingerprints = list.CollectFingerprints()
 	}
 	copies, err := deduplicate.DecodeCopies(s.parameters.Duplicates)
 	if err != nil {
@@ -140,9 +137,9 @@ func (s *scanTask) decodeCandidates() error {
 		}
 		duplicate.Source = 0
 		s.duplicateCounts[duplicate]++
-		s.candidates = append(s.candidates, duplicate.GetFingerprint())
+		fingerprints = append(fingerprints, duplicate.GetFingerprint())
 	}
-	slices.SortFunc(s.candidates, probe.CompareFingerprints)
+	s.candidates = deduplicate.NewCandidateSet(fingerprints)
 	return nil
 }
 
@@ -163,7 +160,7 @@ func (s *scanTask) selectBlocks(ctx context.Context, options block.ScanOptions) 
 	}
 	for index, refs := range sections {
 		sections[index] = slices.DeleteFunc(refs, func(ref block.Ref) bool {
-			return s.isOutsideShard(ref) || s.readsOnlyCandidates() && len(probe.SelectTimeRange(s.candidates, ref.Info.TimeRange)) == 0
+			return s.isOutsideShard(ref) || s.readsOnlyCandidates() && len(probe.SelectTimeRange(s.candidates.Sorted, ref.Info.TimeRange)) == 0
 		})
 	}
 	if longest := slices.MaxFunc(sections, func(a, b []block.Ref) int { return cmp.Compare(len(a), len(b)) }); len(longest) > 1 {
@@ -209,14 +206,14 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 	}
 	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil && s.filtersByLevel {
 		// A copy that the filter rejects still makes a later one with another level a duplicate.
-		err = s.fingerprints.AddRows(rows, s.parameters.ProbedRange)
+		err = s.addFingerprints(rows)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.partial != nil {
 		s.recordMatches(rows)
 		err = s.aggregateRows(rows)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil && !s.filtersByLevel {
-		err = s.fingerprints.AddRows(rows, s.parameters.ProbedRange)
+		err = s.addFingerprints(rows)
 	}
 	if err == nil && (s.fingerprints != nil || s.parameters.Step == stepIdentify || s.listsParts()) {
 		s.addOrigins(rows)
@@ -225,19 +222,23 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 	return cmp.Or(err, s.checkSize(), s.task.Checkpoint(ctx))
 }
 
+func (s *scanTask) addFingerprints(rows *block.Rows) error {
+	// Whole keys get an eighth of a cell's memory. A key takes ten times as much as a fingerprint, and the probes of many streams
+	// read most blocks of their services anyway.
+	const listedBytesPerKeyByte = 8 * maxBatchSkew
+	return s.fingerprints.AddRows(rows, s.parameters.ProbedRange, s.parameters.MaxListedBytes/listedBytesPerKeyByte)
+}
+
 // selectRows deselects the rows that the step ignores.
-func (s *scanTask) selectRows(rows *block.Rows) error {
+func (s *scanTask) selectRows(rows *block.Rows) (err error) {
 	if s.parameters.Step == stepAggregateParts {
 		return s.keepCountedRows(rows)
 	}
-	if len(s.candidates) == 0 {
+	if len(s.candidates.Sorted) == 0 {
 		return nil
 	}
-	s.marks = frame.ResizeZeroed(s.marks, len(rows.Timestamps))
-	for _, span := range rows.Spans {
-		if err := probe.MarkRows(s.marks, rows, span, s.candidates); err != nil {
-			return err
-		}
+	if s.marks, err = s.candidates.MarkRows(s.marks, rows); err != nil {
+		return err
 	}
 	if s.readsOnlyCandidates() {
 		rows.KeepRows(s.marks)
@@ -245,7 +246,7 @@ func (s *scanTask) selectRows(rows *block.Rows) error {
 	if s.parameters.Step == stepIdentify || !slices.Contains(s.marks, true) {
 		return nil
 	}
-	err := deduplicate.DescribeMarkedRows(rows, s.marks, func(row uint32, described deduplicate.Copy) {
+	err = deduplicate.DescribeMarkedRows(rows, s.marks, func(row uint32, described deduplicate.Copy) {
 		if s.duplicateCounts[described] == 0 {
 			// If the base has the later copy, this one counts, so the level of that one is subtracted.
 			if base := s.baseCopies[described.Digest]; base != nil && described.Arrival < base.Arrival {
