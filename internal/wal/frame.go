@@ -3,7 +3,6 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"ringlog/internal/envelope"
 )
@@ -34,10 +33,6 @@ func appendFrame(dst, key, value []byte) []byte {
 	header[versionField] = formatVersion
 	littleEndian.PutUint16(header[keyLengthField:], uint16(len(key)))
 	littleEndian.PutUint32(header[valueLengthField:], uint32(len(value)))
-	if length := len(dst) + frameHeaderBytes + len(key) + len(value); length > cap(dst) {
-		// append alone grows a large slice by only a quarter.
-		dst = slices.Grow(dst, length/2+length-len(dst))
-	}
 	return append(append(append(dst, header[:]...), key...), value...)
 }
 

@@ -29,8 +29,9 @@ var (
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	// SegmentBytes is the size at which a segment is sealed.
-	SegmentBytes int
+	// SegmentBytes is the size at which a segment is sealed. In a large log that size grows, up to MaxSegmentBytes: a new segment
+	// costs the commits several syncs, and only maxFreeFiles segments are kept for reuse.
+	SegmentBytes, MaxSegmentBytes int
 	// CommitInterval is the least time between two syncs while urgent appends are concurrent. A sync costs as much CPU as
 	// writing about 200 KB, so waiting lets more entries share one. A lone writer is not delayed.
 	CommitInterval time.Duration
@@ -68,7 +69,7 @@ type Log struct {
 	// writerTasks has that goroutine run a function between two commits.
 	writerTasks chan func()
 
-	// mutex guards the fields up to isClosed. Only the writer goroutine changes position and freeFiles, so it reads
+	// mutex guards the fields up to isClosed. Only the writer goroutine changes position, totalBytes and freeFiles, so it reads
 	// them without the lock.
 	mutex   sync.Mutex
 	pending batch

@@ -15,9 +15,8 @@ const (
 
 	// maxFreeFiles bounds the files kept for reuse. Overwriting a file halves the CPU cost of a sync.
 	maxFreeFiles = 8
-	// A commit buffer of more than maxIdleBufferBytes is dropped once no commit has needed one for largeBufferLifetime.
-	maxIdleBufferBytes  = 1 << 20
-	largeBufferLifetime = 2 * time.Second
+	// segmentCountTarget is the number of segments beyond which they grow, up to Config.MaxSegmentBytes.
+	segmentCountTarget = 16
 )
 
 // writer is the state that only the writer goroutine uses.
@@ -50,7 +49,6 @@ func (l *Log) setFreeFiles(files []freeFile) {
 func (l *Log) runWriter() {
 	defer close(l.stopped)
 	var current batch
-	var largeCommitTime time.Time
 	for {
 		select {
 		case <-l.writerSignal:
@@ -60,7 +58,6 @@ func (l *Log) runWriter() {
 		}
 		isClosed := l.swapPending(&current)
 
-		startTime := time.Now()
 		l.removeReleasedSegments()
 		if len(current.callbacks) > 0 {
 			l.commit(current)
@@ -68,12 +65,7 @@ func (l *Log) runWriter() {
 		if isClosed {
 			return
 		}
-		clear(current.callbacks)
-		if len(current.frames) > maxIdleBufferBytes {
-			largeCommitTime = startTime
-		} else if cap(current.frames) > maxIdleBufferBytes && startTime.Sub(largeCommitTime) > largeBufferLifetime {
-			current.frames = nil
-		}
+		current.releaseBuffers()
 	}
 }
 
@@ -81,7 +73,7 @@ func (l *Log) runWriter() {
 func (l *Log) commit(entries batch) {
 	err := l.prepareSegment()
 	if err == nil {
-		err = l.writeFrames(entries.frames)
+		err = l.writeChunks(entries.chunks)
 	}
 	if err != nil {
 		for _, done := range entries.callbacks {
@@ -93,55 +85,63 @@ func (l *Log) commit(entries batch) {
 	active := l.writer.active
 	location := Location{Segment: active.number, Offset: active.length}
 	l.mutex.Lock()
-	active.length += uint32(len(entries.frames))
+	active.length += uint32(entries.byteCount)
 	active.liveCount += len(entries.callbacks)
 	l.commitCount++
 	l.position += uint64(len(entries.callbacks))
-	l.totalBytes += int64(len(entries.frames))
+	l.totalBytes += int64(entries.byteCount)
 	l.mutex.Unlock()
 	_ = l.writePosition() // The previous position remains a valid lower bound.
 
-	entry := frame(entries.frames)
-	for _, done := range entries.callbacks {
+	callbacks := entries.callbacks
+	for entry := range iterateFrames(entries.chunks) {
 		l.writer.index = appendIndexEntry(l.writer.index, entry)
 		location.Length = uint32(entry.length())
-		done(location, nil)
+		callbacks[0](location, nil)
+		callbacks = callbacks[1:]
 		location.Offset += location.Length
-		entry = entry[location.Length:]
 	}
 }
 
-func (l *Log) writeFrames(frames []byte) error {
+func (l *Log) writeChunks(chunks [][]byte) error {
 	active := l.writer.active
-	for entry := frame(frames); len(entry) > 0; entry = entry[entry.length():] {
+	for entry := range iterateFrames(chunks) {
 		entry.finishHeader(active.number, active.length)
 	}
-	err := l.appendDurably(active, frames)
+	err := l.appendDurably(active, chunks)
 	l.writer.hasFailed = err != nil
 	return err
 }
 
-// appendDurably returns nil only if a restart would find frames. The first check finds a truncation, which the write
+// appendDurably returns nil only if a restart would find chunks. The first check finds a truncation, which the write
 // would hide, and the second a deletion, after which writes still succeed.
-func (l *Log) appendDurably(active *segment, frames []byte) error {
+func (l *Log) appendDurably(active *segment, chunks [][]byte) error {
 	path, offset := l.getPath(active.number, segmentSuffix), int64(active.length)
 	if err := l.config.FS.CheckFile(path, active.file, offset); err != nil {
 		return err
 	}
-	if _, err := active.file.WriteAt(frames, offset); err != nil {
-		return err
+	for _, chunk := range chunks {
+		if _, err := active.file.WriteAt(chunk, offset); err != nil {
+			return err
+		}
+		offset += int64(len(chunk))
 	}
 	defer l.syncTimes.addSample(time.Now())
 	if err := active.file.Sync(); err != nil {
 		return err
 	}
-	return l.config.FS.CheckFile(path, active.file, offset+int64(len(frames)))
+	return l.config.FS.CheckFile(path, active.file, offset)
+}
+
+// getSegmentLimit returns the size at which the active segment is sealed.
+func (l *Log) getSegmentLimit() int64 {
+	return max(int64(l.config.SegmentBytes), min(l.totalBytes/segmentCountTarget, int64(l.config.MaxSegmentBytes)))
 }
 
 // prepareSegment makes l.writer.active a segment that can take a commit.
 func (l *Log) prepareSegment() error {
 	previous := l.writer.active
-	if previous != nil && !l.writer.hasFailed && int(previous.length) < l.config.SegmentBytes {
+	if previous != nil && !l.writer.hasFailed && int64(previous.length) < l.getSegmentLimit() {
 		return nil
 	}
 	if previous != nil && previous.length > 0 {

@@ -14,8 +14,11 @@ import (
 	"ringlog/internal/wal"
 )
 
-// segmentBytes is wal.Config.SegmentBytes.
-const segmentBytes = 8 << 20
+// The segment sizes of wal.Config.
+const (
+	segmentBytes    = 8 << 20
+	maxSegmentBytes = 64 << 20
+)
 
 // storedReplica is what the disk holds for one partition.
 type storedReplica struct {
@@ -33,7 +36,7 @@ func (i *Ingester) getStored(partition model.PartitionID) *storedReplica {
 
 func (i *Ingester) getWALConfig(disk *Disk) wal.Config {
 	return wal.Config{
-		FS: vfs.OS{}, Directory: disk.getWALDirectory(), SegmentBytes: segmentBytes,
+		FS: vfs.OS{}, Directory: disk.getWALDirectory(), SegmentBytes: segmentBytes, MaxSegmentBytes: maxSegmentBytes,
 		CommitInterval: i.config.CommitInterval, RequiresInventory: disk.hasInventories(), ReportDamage: disk.discardProof, Logger: i.config.Logger,
 	}
 }
