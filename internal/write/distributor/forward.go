@@ -94,8 +94,13 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 	}
 	if response.Limiter != nil {
 		j.state.isWaiting.Store(response.IsTenantWaiting)
+		r := d.config.Rings.Current()
+		_, isCoordinatorRemote := d.findFirstAvailable(d.getDistributors(r, j.state).members)
 		d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
-			limiter.AdoptState(*response.Limiter, len(d.config.Rings.Current().Nodes))
+			// A saturated coordinator forwards too. It has the authoritative copy, and learns of this push from target's renewal.
+			if isCoordinatorRemote {
+				limiter.AdoptState(*response.Limiter, len(r.Nodes))
+			}
 			if response.AdmittedBytes > 0 {
 				j.recordExpansion(response.AdmittedBytes)
 			}

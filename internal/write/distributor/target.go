@@ -26,6 +26,8 @@ type distributorGroup struct {
 	members []model.Peer
 	// targets are the members to which this node forwards, in its order of preference. It is empty on a member.
 	targets []model.Peer
+	// zoneMembers are the other members in this node's zone.
+	zoneMembers []model.Peer
 }
 
 // getDistributors returns the nodes of the tenant's write shard that have the distributor role. If there are none,
@@ -45,8 +47,8 @@ func (d *Distributor) getDistributors(r *ring.Ring, state *tenantState) *distrib
 		group.members = append(group.members, member)
 		isMember = isMember || node.ID == d.config.NodeID
 		// Bytes between zones are billed, and a zone's cut then strands no forwarded push.
-		if node.Zone == self.Zone {
-			group.targets = append(group.targets, member)
+		if node.Zone == self.Zone && node.ID != d.config.NodeID {
+			group.zoneMembers = append(group.zoneMembers, member)
 		}
 	}
 	_, shard := r.GetWriteShard(state.id)
@@ -65,8 +67,9 @@ func (d *Distributor) getDistributors(r *ring.Ring, state *tenantState) *distrib
 	}
 	switch {
 	case isMember:
-		group.targets = nil
-	case len(group.targets) == 0:
+	case len(group.zoneMembers) > 0:
+		group.targets = group.zoneMembers
+	default:
 		group.targets = group.members
 	}
 	// A small tenant goes to a replica of the one partition that it uses, which saves a copy. A larger one could overload
@@ -80,11 +83,15 @@ func (d *Distributor) getDistributors(r *ring.Ring, state *tenantState) *distrib
 }
 
 // selectDistributor returns the node that should process a push. A node uses as few targets as its own share of the
-// tenant's traffic needs, so that a large cluster needs few connections.
+// tenant's traffic needs, so that a large cluster needs few connections. A member forwards only while it is saturated.
 func (d *Distributor) selectDistributor(r *ring.Ring, j *pushJob) (target model.Peer, isRemote bool) {
-	targets := d.getDistributors(r, j.state).targets
-	if len(targets) == 0 || j.bodyBytes > maxForwardedBytes {
+	group := d.getDistributors(r, j.state)
+	targets := group.targets
+	if j.bodyBytes > maxForwardedBytes {
 		return model.Peer{}, false
+	}
+	if len(targets) == 0 {
+		return d.config.Peers.SelectOffloadTarget(d.config.Server.GetPeer(), group.zoneMembers, group.members)
 	}
 	first := j.state.addForwardedBytes(time.Now(), j.bodyBytes) / forwardedBytesPerTarget % int64(len(targets))
 	targets = slices.Concat(targets[first:], targets[:first])
