@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
@@ -36,33 +37,51 @@ func getCandidates(current *ring.Ring, tenant string) (candidates []model.Peer) 
 	return candidates[:min(len(candidates), candidateCount)]
 }
 
+// tenantList holds the tenants that are known to have or have had rules. It only grows, and is safe for concurrent use.
+type tenantList struct {
+	mutex    sync.Mutex
+	tenants  []string
+	isListed map[string]bool
+}
+
+func (l *tenantList) addTenant(tenant string) (isNew bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isNew = !l.isListed[tenant]; isNew {
+		l.tenants, l.isListed[tenant] = append(l.tenants, tenant), true
+	}
+	return isNew
+}
+
+// getTenants returns the tenants in the order of their addition.
+func (l *tenantList) getTenants() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.tenants
+}
+
 // candidacy is the position of this node among the candidates of the tenants, in one ring.
 type candidacy struct {
 	ring *ring.Ring
-	// tenants is the last examined content of the index.
-	tenants []string
+	// examinedCount is the length of the examined prefix of the tenantList.
+	examinedCount int
 	// predecessors holds the earlier candidates of each tenant for which this node is one.
 	predecessors map[string][]model.Peer
 }
 
 // getPredecessors examines a tenant, which takes a hash for each node, only once for each ring.
 func (r *Ruler) getPredecessors() map[string][]model.Peer {
-	current, tenants := r.config.Rings.Current(), *r.tenants.Load()
+	current, tenants := r.config.Rings.Current(), r.tenants.getTenants()
 	if r.candidacy.ring != current {
 		r.candidacy = candidacy{ring: current, predecessors: map[string][]model.Peer{}}
 	}
-	examined := r.candidacy.tenants
-	for _, tenant := range tenants {
-		if len(examined) > 0 && examined[0] == tenant {
-			examined = examined[1:]
-			continue
-		}
+	for _, tenant := range tenants[r.candidacy.examinedCount:] {
 		candidates := getCandidates(current, tenant)
 		if rank := slices.IndexFunc(candidates, func(peer model.Peer) bool { return peer.ID == r.config.NodeID }); rank >= 0 {
 			r.candidacy.predecessors[tenant] = candidates[:rank]
 		}
 	}
-	r.candidacy.tenants = tenants
+	r.candidacy.examinedCount = len(tenants)
 	return r.candidacy.predecessors
 }
 

@@ -1,9 +1,12 @@
 // Package ruler stores and evaluates alerting and recording rules.
 //
-// A tenant's rules are one versioned document in the bucket, and an index lists the tenants that have one. Each tenant has
+// A tenant's rules are one versioned document in the bucket. Each tenant has
 // a few candidate nodes in different zones, and a candidate evaluates the rules while no earlier one answers. There is no
 // lease: two nodes that evaluate at once use the same timestamps and send the same alerts and samples, which the receivers
 // merge.
+//
+// The writer of a document announces the change to the candidates. Since either may fail, one node also lists all documents, and
+// the others poll its listing. No document is read again unless it has changed, so 1,000 tenants cost one request for each listing.
 //
 // The alerts of a group are written to the bucket when one begins, fires or ends. A node reads them unless it has completed
 // the previous evaluation itself. The node that takes over, or takes back, therefore continues each alert's `for`, and a group

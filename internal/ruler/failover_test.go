@@ -107,7 +107,7 @@ func TestEvaluatorWithOutdatedRulesDoesNotResetFor(t *testing.T) {
 func TestNodeWithoutTheBucketHandsOverToOneWithIt(t *testing.T) {
 	e := newTestEvaluator(t)
 	e.ruler.config.CheckReadiness, e.ruler.config.CanReadBucket = func() error { return nil }, func() bool { return false }
-	e.ruler.tenants.Store(&[]string{"acme"})
+	e.ruler.hasListing.Store(true)
 	e.ruler.hasAssignments.Store(true)
 	runner := e.newRunner()
 	e.evaluate(runner, 0, "a")

@@ -21,6 +21,7 @@ func (r *Ruler) RegisterMethods(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodCanEvaluateRules, r.serveCanEvaluate)
 	transport.HandleTyped(server, transport.MethodReloadRules, r.serveReload)
 	transport.HandleTyped(server, transport.MethodGetRuleStatuses, r.serveStatus)
+	transport.HandleTyped(server, transport.MethodListRules, r.serveListing)
 }
 
 // serveCanEvaluate answers a later candidate, which takes over unless the result is true. A node without the bucket is ready, but
@@ -51,7 +52,7 @@ func callPeer[Response, Request any](ctx context.Context, r *Ruler, peer model.P
 	return transport.CallTyped[Request, Response](ctx, r.config.Client, peer, method, request)
 }
 
-// announceChange makes the candidates of tenant read its rules. One that fails does so within reloadInterval.
+// announceChange makes the candidates of tenant read its rules. One that fails finds the change in a listing.
 func (r *Ruler) announceChange(ctx context.Context, tenant string) {
 	candidates := getCandidates(r.config.Rings.Current(), tenant)
 	_ = parallel.Runner{}.RunTasks(len(candidates), candidateCount, func(index int) error {
@@ -61,11 +62,7 @@ func (r *Ruler) announceChange(ctx context.Context, tenant string) {
 }
 
 func (r *Ruler) serveReload(_ context.Context, tenant string) (struct{}, error) {
-	if runner := (*r.runners.Load())[tenant]; runner != nil {
-		runner.reloadSignal.Notify()
-	} else {
-		r.indexSignal.Notify()
-	}
+	r.noteChange(tenant)
 	return struct{}{}, nil
 }
 

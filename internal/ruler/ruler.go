@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
@@ -29,10 +30,8 @@ const (
 	assignmentInterval = 3 * time.Second
 	// takeoverTimeout bounds the time from a node's failure to its successor's first evaluation.
 	takeoverTimeout = 15 * time.Second
-	// minIndexReadInterval lets one read of the index cover many new tenants.
-	minIndexReadInterval = 250 * time.Millisecond
-	// reloadInterval is how long a node that has missed an announcement uses old rules.
-	reloadInterval = time.Minute
+	// minAssignmentInterval lets one assignment cover many new tenants.
+	minAssignmentInterval = 250 * time.Millisecond
 )
 
 // Config configures a Ruler.
@@ -62,14 +61,15 @@ type Config struct {
 // Ruler is the part of the ruler on one node. It is safe for concurrent use.
 type Ruler struct {
 	config     Config
-	index      *tenantIndex
+	shared     sharedListing
 	tracker    document.Tracker[struct{}]
 	httpClient *http.Client
 	operations *prometheus.CounterVec
-	// tenants is the content of the index, or nil until it has been read.
-	tenants                       atomic.Pointer[[]string]
-	indexSignal, assignmentSignal wait.Signal
-	// hasAssignments is set while runners reflects the ring and the index.
+	tenants    tenantList
+	// hasListing is set once tenants has all tenants of a listing.
+	hasListing       atomic.Bool
+	assignmentSignal wait.Signal
+	// hasAssignments is set while runners reflects the ring and tenants.
 	hasAssignments atomic.Bool
 	// handoverTime is when this node last left its tenants to a candidate that can read the bucket.
 	handoverTime atomic.Pointer[time.Time]
@@ -85,8 +85,8 @@ type Ruler struct {
 func New(config Config) *Ruler {
 	factory := promauto.With(config.Registerer)
 	r := &Ruler{
-		config: config, index: newTenantIndex(config.Bucket), httpClient: newHTTPClient(),
-		indexSignal: wait.NewSignal(), assignmentSignal: wait.NewSignal(),
+		config: config, shared: sharedListing{lock: semaphore.NewWeighted(1)}, httpClient: newHTTPClient(), assignmentSignal: wait.NewSignal(),
+		tenants: tenantList{isListed: map[string]bool{}},
 	}
 	r.runners.Store(&map[string]*tenantRunner{})
 	r.operations = factory.NewCounterVec(prometheus.CounterOpts{
@@ -100,7 +100,7 @@ func New(config Config) *Ruler {
 
 // Run evaluates this node's share of the rules until ctx ends.
 func (r *Ruler) Run(ctx context.Context) error {
-	defer startTask(ctx, r.followIndex)()
+	defer startTask(ctx, r.followListing)()
 	defer r.httpClient.CloseIdleConnections()
 	var wasAssigned map[string]bool
 	for wait.SleepInterruptibly(ctx, assignmentInterval, r.assignmentSignal) {
@@ -108,40 +108,22 @@ func (r *Ruler) Run(ctx context.Context) error {
 		r.setRunners(ctx, isAssigned, wasAssigned)
 		r.hasAssignments.Store(isAssigned != nil)
 		wasAssigned = isAssigned
+		wait.Sleep(ctx, minAssignmentInterval)
 	}
 	r.setRunners(ctx, nil, nil)
 	return nil
 }
 
 func (r *Ruler) canEvaluate() bool {
-	return r.tenants.Load() != nil && r.config.CheckReadiness() == nil
+	return r.hasListing.Load() && r.config.CheckReadiness() == nil
 }
 
-func (r *Ruler) followIndex(ctx context.Context) {
-	followDocument(ctx, r.config.Logger, r.index.readOrRebuild, r.indexSignal, func(tenants []string) {
-		r.tenants.Store(&tenants)
+// noteChange makes this node read the rules of tenant, if it is or becomes their evaluator.
+func (r *Ruler) noteChange(tenant string) {
+	if runner := (*r.runners.Load())[tenant]; runner != nil {
+		runner.reloadSignal.Notify()
+	} else if r.tenants.addTenant(tenant) {
 		r.assignmentSignal.Notify()
-		wait.Sleep(ctx, minIndexReadInterval)
-	})
-}
-
-// followDocument calls apply with the result of read, after each signal and each reloadInterval, until ctx ends.
-func followDocument[Value any](ctx context.Context, logger *slog.Logger,
-	read func(context.Context, document.Snapshot[Value]) (document.Snapshot[Value], error), signal wait.Signal, apply func(Value),
-) {
-	var known document.Snapshot[Value]
-	backoff := wait.Backoff{Min: time.Second, Max: takeoverTimeout}
-	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, signal); {
-		current, err := read(ctx, known)
-		if err == nil {
-			known = current
-			backoff.Reset()
-			delay = reloadInterval
-			apply(known.Value)
-		} else if ctx.Err() == nil {
-			logger.Warn("cannot read the rules", "error", err)
-			delay = backoff.NextWithJitter()
-		}
 	}
 }
 
@@ -157,12 +139,17 @@ func (r *Ruler) setRunners(ctx context.Context, isAssigned, wasAssigned map[stri
 		if runner == nil {
 			runner = newTenantRunner(r, tenant)
 			_, runner.isTakeover = wasAssigned[tenant]
-			runner.stop = startTask(ctx, runner.run)
 		}
 		runners[tenant] = runner
 		delete(removed, tenant)
 	}
+	// A runner must be visible to noteChange before its first read, or it could miss a change permanently.
 	r.runners.Store(&runners)
+	for _, runner := range runners {
+		if runner.stop == nil {
+			runner.stop = startTask(ctx, runner.run)
+		}
+	}
 	for _, runner := range removed {
 		runner.stop()
 	}

@@ -204,4 +204,5 @@ func TestFormatsMatchGoldenFiles(t *testing.T) {
 			return value, err
 		})
 	goldentest.RequireMessage[[]GroupStatus](t, "statuses.cbor")
+	goldentest.RequireMessage[listing](t, "listing.cbor")
 }

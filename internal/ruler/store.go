@@ -96,10 +96,6 @@ func (r *Ruler) setGroup(ctx context.Context, tenant, namespace string, group Gr
 	if err := validateName("the namespace", namespace); err != nil {
 		return err
 	}
-	// The index comes first, so that no stored rule is unknown to the nodes.
-	if err := r.index.addTenant(ctx, tenant); err != nil {
-		return err
-	}
 	return r.updateRules(ctx, tenant, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
 		groups := slices.Clone(current.Value[namespace])
 		if index := current.Value.findIndex(namespace, group.Name); index >= 0 {

@@ -2,40 +2,14 @@ package ruler
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
 	"ringlog/internal/bucket/document"
-	"ringlog/internal/parallel"
 	"ringlog/internal/require"
 )
 
 var smallGroup = Group{Name: "g", Rules: []Rule{{Alert: "A", Expression: "vector(1)"}}}
-
-func readIndex(t *testing.T, r *Ruler) []string {
-	t.Helper()
-	index, err := newTenantIndex(r.config.Bucket).readOrRebuild(t.Context(), document.Snapshot[[]string]{})
-	require.Equal(t, nil, err)
-	return index.Value
-}
-
-func TestIndexListsConcurrentTenantsAndIsRebuiltAfterDamage(t *testing.T) {
-	r := newTestEvaluator(t).ruler
-	var tenants []string
-	for index := range 50 {
-		tenants = append(tenants, fmt.Sprintf("Tenant.%02d", index))
-	}
-	require.Equal(t, nil, parallel.Runner{}.RunTasks(len(tenants), len(tenants), func(index int) error {
-		return r.setGroup(t.Context(), tenants[index], "shop", smallGroup)
-	}))
-	require.Equal(t, tenants, readIndex(t, r))
-	require.Equal(t, nil, r.config.Bucket.Delete(t.Context(), indexKey))
-	require.Equal(t, tenants, readIndex(t, r))
-	require.Equal(t, nil, r.config.Bucket.Put(t.Context(), indexKey, []byte("corrupt")))
-	require.Equal(t, nil, r.setGroup(t.Context(), "last", "shop", smallGroup))
-	require.Equal(t, append(tenants, "last"), readIndex(t, r))
-}
 
 func TestRolledBackRulesAreReportedUntilARestoreOrADeletion(t *testing.T) {
 	const key = DocumentPrefix + "acme"

@@ -3,12 +3,15 @@ package ruler
 import (
 	"context"
 	"maps"
+	"math"
 	"reflect"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/wait"
 )
 
@@ -58,10 +61,21 @@ func (t *tenantRunner) getFreeAlertBytes() int {
 	return int(max(min(max(quota-t.nodeAlertBytes.Load(), share-usedBytes), maxTenantAlertBytes-usedBytes), 0))
 }
 
+// run reads the rules at its start and after each reloadSignal, until ctx ends.
 func (t *tenantRunner) run(ctx context.Context) {
-	followDocument(ctx, t.config.Logger, t.getRulesDocument(t.tenant).ReadAndMark, t.reloadSignal, func(namespaces Namespaces) {
-		t.applyRules(ctx, namespaces)
-	})
+	var known document.Snapshot[Namespaces]
+	backoff := wait.Backoff{Min: time.Second, Max: takeoverTimeout}
+	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, t.reloadSignal); {
+		current, err := t.getRulesDocument(t.tenant).ReadAndMark(ctx, known)
+		if err == nil {
+			known, delay = current, math.MaxInt64
+			backoff.Reset()
+			t.applyRules(ctx, known.Value)
+		} else if ctx.Err() == nil {
+			t.config.Logger.Warn("cannot read the rules", "error", err)
+			delay = backoff.NextWithJitter()
+		}
+	}
 	for _, runner := range t.getGroups() {
 		runner.stop()
 		runner.setAlertBytes(0)

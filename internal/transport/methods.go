@@ -107,6 +107,7 @@ var (
 	MethodCanEvaluateRules = Method{ID: 800, Class: ClassControl} // whether the caller can read the bucket, whether the node evaluates rules
 	MethodReloadRules      = Method{ID: 801, Class: ClassControl} // a tenant whose rules have changed, none
 	MethodGetRuleStatuses  = Method{ID: 802, Class: ClassBulk}    // a tenant, []GroupStatus
+	MethodListRules        = Method{ID: 803, Class: ClassBulk}    // the digest of the known listing, the current listing
 )
 
 // Methods of usage.

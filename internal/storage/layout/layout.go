@@ -66,7 +66,7 @@ var Areas = []Area{
 		FinishRestore: ruler.FinishRestore, FinishSalvage: ruler.FinishRestore,
 	},
 	{Prefix: audit.KeyPrefix, IsBackedUp: true, ListRoots: audit.ListKeys, LoadSnapshot: newDocumentLoader(audit.VerifyObject)},
-	// The index of the rules, and their alerts.
+	// The alerts of the rules.
 	{Prefix: "rules/"},
 	{Prefix: "settings/", IsBackedUp: true, HasOwnVerification: true, ListRoots: listSettings, LoadSnapshot: loadSettings},
 }
