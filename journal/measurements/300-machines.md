@@ -35,3 +35,7 @@ The latencies are through the nodes without a fault. A window of 30 s has only a
 - A node had 159 RPC connections at second 150, and 282 after the heal.
 - The bursting tenant's shard had 26 nodes, whose busiest used 2.4 times their mean CPU time. The whole cluster used 16 to 28 of its 282 cores.
 - 99% of the lines went through level 0, and the bucket returned 2.4 times the bytes that were written.
+
+## Run 2: 436a1af6
+
+**Question.** Do relays bound the connections, and do pushes and searches now keep their targets through a zone's cut and heal? The cost of a first packet to an idle peer exists only there.
