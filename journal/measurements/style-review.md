@@ -50,4 +50,4 @@ No product file of `a70f1444` exceeded 353 lines.
 1. The protocols assert little: `replica`, `quorum`, `ring` and `catalog` have two assertions together. A new one can stop a node, so it needs fault runs first.
 2. `internal/query` holds 6,700 lines of tests of its subpackages. `query/recent`, `storage/purge`, `storage/repair` and `storage/verify` have no tests of their own.
 3. 75 calls of `time.Sleep` remain in 43 test files without `synctest`, up from 66. No test checks for leaked goroutines with `goleak`.
-4. Clocks are still passed as 17 function fields with different names, beside `clock.Source`.
+4. Clocks are still passed as 15 function fields with various names, beside `clock.Source`.
