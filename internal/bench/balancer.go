@@ -14,7 +14,9 @@ const readinessInterval = time.Second
 // followReadiness keeps r.isUnready[nodeIndex] current until ctx ends, as the health check of a load balancer does.
 func (r *run) followReadiness(ctx context.Context, nodeIndex int) {
 	defer r.isUnready[nodeIndex].Store(false)
-	for next := time.Now(); r.Load.FollowsReadiness && wait.SleepUntil(ctx, next); {
+	// A thousand simultaneous checks would delay the generator's other requests.
+	offset := readinessInterval * time.Duration(nodeIndex) / time.Duration(len(r.nodes))
+	for next := time.Now().Add(offset); r.Load.FollowsReadiness && wait.SleepUntil(ctx, next); {
 		next = time.Now().Add(readinessInterval)
 		checkContext, cancel := context.WithDeadline(ctx, next)
 		_, err := fetchStatus(checkContext, r.nodes[nodeIndex], "/ready")

@@ -48,7 +48,7 @@ type Table[Target comparable] struct {
 	getReachability func(Target) Condition
 	// ownRoundTrip is the median over this node's neighbors, in nanoseconds.
 	ownRoundTrip atomic.Int64
-	// inZoneOutage holds nil or an immutable set.
+	// inZoneOutage holds nil or an immutable map of the targets in suspected zones, with true if the outage is confirmed.
 	inZoneOutage atomic.Pointer[map[Target]bool]
 
 	mutex     sync.Mutex

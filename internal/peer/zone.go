@@ -35,10 +35,9 @@ func (m *Monitor) updateZoneOutages(current *ring.Ring, neighbors []model.Peer) 
 				table.startProbe(member, 0)
 			}
 		}
-		if !slices.ContainsFunc(sample, isReachable) {
-			for _, member := range members {
-				inOutage[member] = true
-			}
+		isConfirmed := !slices.ContainsFunc(sample, isReachable)
+		for _, member := range members {
+			inOutage[member] = isConfirmed
 		}
 	}
 	table.inZoneOutage.Store(&inOutage)
@@ -58,4 +57,12 @@ func listZoneMembers(current *ring.Ring, zone string, firstID model.NodeID) (mem
 func (t *Table[Target]) isInZoneOutage(target Target) bool {
 	inOutage := t.inZoneOutage.Load()
 	return inOutage != nil && (*inOutage)[target]
+}
+
+// IsInSuspectedZone reports whether all of this node's neighbors in the zone of target are unreachable.
+func (t *Table[Target]) IsInSuspectedZone(target Target) (isSuspected bool) {
+	if inOutage := t.inZoneOutage.Load(); inOutage != nil {
+		_, isSuspected = (*inOutage)[target]
+	}
+	return isSuspected
 }

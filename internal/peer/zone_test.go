@@ -35,6 +35,9 @@ func TestZoneOutageIsInferredFromASample(t *testing.T) {
 		checkCondition(unknown, Healthy, 0)
 		isFailed[neighbors[1]], isFailed[members[0]] = true, true
 		checkCondition(unknown, Healthy, 2)
+		if !table.IsInSuspectedZone(unknown) || table.IsInSuspectedZone(nodes[5].GetPeer()) {
+			t.Error("expected only the zone of the failed neighbors to be suspected")
+		}
 
 		isFailed[members[1]] = true
 		checkCondition(unknown, Unreachable, 2)

@@ -30,16 +30,18 @@ const (
 )
 
 func (d *Distributor) getReachability(partition ring.Partition) peer.Condition {
-	r, reachableCount := d.config.Rings.Current(), 0
+	r, reachableCount, isSuspected := d.config.Rings.Current(), 0, false
 	for _, id := range partition.Replicas {
 		if node, exists := r.GetNode(id); exists && d.config.Client.IsHealthy(node.GetPeer()) {
 			reachableCount++
+			// Otherwise a zone's outage would move each tenant to a partition whose replicas this node has merely not tried yet.
+			isSuspected = isSuspected || d.config.Peers.IsInSuspectedZone(node.GetPeer())
 		}
 	}
 	switch {
 	case reachableCount < model.QuorumSize:
 		return peer.Unreachable
-	case reachableCount < model.ReplicaCount:
+	case reachableCount < model.ReplicaCount || isSuspected:
 		return peer.Degraded
 	}
 	return peer.Healthy
