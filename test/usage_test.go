@@ -106,6 +106,21 @@ func TestUsageMatchesWhatWasSentThroughACrash(t *testing.T) {
 	}
 }
 
+func TestUsageSurvivesTheRebuildOfALostManifest(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	pushLine := func(line string) { cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime, line)) }
+	pushLine("sampled")
+	cluster.runAdminUntilSuccess(t, "usage")
+	pushLine("published")
+	// The replaced objects remain, so the rebuilt manifest lists each line twice.
+	cluster.runAdminUntilSuccess(t, "compact")
+	requireNoError(t, cluster.openBucket(t).Delete(t.Context(), "manifests/acme"))
+	cluster.runAdmin(t, "rebuild", "manifests/acme", "--confirm").requireExit(0)
+	pushLine("later")
+	cluster.requireUsage(t, map[string]usage.Row{"acme": {IngestedBytes: int64(len("sampled" + "published" + "later"))}})
+}
+
 func TestUsageSurvivesAStopAndARestore(t *testing.T) {
 	t.Parallel()
 	limits := writeTemporaryFile(t, "limits.yaml", "limits: {max_line_bytes: 20, remote_write_url: 'http://user:secret@receiver.invalid'}")

@@ -39,7 +39,9 @@ func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a
 
 func (a *account) applyMeasurement(measurement Measurement) {
 	if measurement.ResetVersion != a.Latest.ResetVersion {
-		a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - a.getIngestedBytes()
+		// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
+		ingestedBytes := a.getIngestedBytes() + measurement.Recent.computeGrowth(a.Latest.Recent)
+		a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - ingestedBytes
 	}
 	a.Latest, a.IsStale = measurement, measurement.UndecidedBytes > 0
 }
@@ -60,7 +62,7 @@ type dayRecord struct {
 // day has counted duplicates, and the next day is credited with them.
 func (r dayRecord) newSuccessor() (successor dayRecord) {
 	for _, previous := range r.Accounts {
-		if previous.Latest == (Measurement{}) && previous.StartBytes == 0 {
+		if previous.Latest == (Measurement{Recent: RecentBytes{Day: previous.Latest.Recent.Day}}) && previous.StartBytes == 0 {
 			continue
 		}
 		successor.Accounts = append(successor.Accounts, account{

@@ -83,7 +83,7 @@ func (s *duplicateSearch) subtractGroupDuplicates(ctx context.Context, manifest 
 func (s *duplicateSearch) subtractDuplicates(ctx context.Context, inputs []merge.Input, counted merge.Input) error {
 	counts, err := s.countDistinctEntries(ctx, inputs, counted)
 	if err == nil {
-		s.measurement.TotalBytes -= sumRawBytes(slices.Concat(inputs...)) - counts.RawBytes
+		s.measurement.addEntries(inputs[0][0].Summary.TimeRange, counts.RawBytes-sumRawBytes(slices.Concat(inputs...)))
 	}
 	if !errors.Is(err, block.ErrMemoryLimit) || len(inputs) == 1 {
 		return err

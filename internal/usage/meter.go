@@ -31,6 +31,14 @@ type Measurement struct {
 	// UndecidedBytes is the size of the entries that were not compared with their possible copies. TotalBytes excludes them, so
 	// it is never too high. Compaction checks their objects, and a later measurement then includes the distinct ones.
 	UndecidedBytes int64 `cbor:"4,keyasint,omitempty"`
+	// Recent links the totals before and after a rebuild.
+	Recent RecentBytes `cbor:"5,keyasint,omitempty"`
+}
+
+// addEntries counts rawBytes, which is negative for duplicates, of a section with timeRange.
+func (m *Measurement) addEntries(timeRange model.TimeRange, rawBytes int64) {
+	m.TotalBytes += rawBytes
+	m.Recent.addBytes(timeRange, rawBytes)
 }
 
 func (m *Measurement) excludeUndecided(rawBytes int64) {
@@ -96,10 +104,11 @@ func (m meter) measureTenant(ctx context.Context, includesPacks bool) (measureme
 func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, level0 []quorum.ListedObject) (Measurement, error) {
 	counter := manifest.GetIngestionCounter()
 	measurement := Measurement{TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion}
+	measurement.Recent.Day = merge.GetDay(m.Now().UnixNano())
 	var unchecked []objectGroup
 	for _, object := range level0 {
 		if object.ID.IsPack() && !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
-			measurement.TotalBytes += object.Section.RawBytes
+			measurement.addEntries(object.Section.TimeRange, object.Section.RawBytes)
 			measurement.StoredBytes += object.Section.Length
 			input := merge.Input{{Key: catalog.Level0Key(object.Partition, object.ID), Summary: object.Section}}
 			unchecked = append(unchecked, objectGroup{packs: []merge.Input{input}, timeRange: object.Section.TimeRange})
@@ -110,6 +119,7 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 			return Measurement{}, err
 		}
 		measurement.StoredBytes += object.Size
+		measurement.Recent.addBytes(object.Section.TimeRange, object.Section.RawBytes)
 		switch {
 		case object.IsChecked:
 		case len(unchecked) < m.maxObjectCount:

@@ -23,7 +23,7 @@ func encodeLines(t *testing.T, start, end int64) (data []byte, section model.Sec
 	t.Helper()
 	run := model.Run{Key: model.AppendStreamKey(nil, model.Labels{{Name: model.ServiceNameLabel, Value: "api"}})}
 	for timestamp := start; timestamp < end; timestamp++ {
-		run.Entries = append(run.Entries, model.Entry{Timestamp: timestamp, Line: fmt.Appendf(nil, "%*d", lineBytes, timestamp)})
+		run.Entries = append(run.Entries, model.Entry{Timestamp: timestamp, Line: fmt.Appendf(nil, "%*d", lineBytes, timestamp%1e9)})
 	}
 	writer := block.NewObjectWriter(nil, block.WriterOptions{})
 	writeError := writer.WriteRun(run)
@@ -61,8 +61,14 @@ func (c *fakeCluster) measureManifest(level0 []quorum.ListedObject) Measurement 
 	requireEqual(c.t, nil, err)
 	measurement, err := meter{config, "acme", memory.Compaction, sched.Compaction}.measureManifest(c.t.Context(), manifest, level0)
 	requireEqual(c.t, nil, err)
-	measurement.StoredBytes = 0
 	return measurement
+}
+
+// measureTotals is measureManifest with only TotalBytes and UndecidedBytes.
+func (c *fakeCluster) measureTotals(level0 []quorum.ListedObject) Measurement {
+	c.t.Helper()
+	measurement := c.measureManifest(level0)
+	return Measurement{TotalBytes: measurement.TotalBytes, UndecidedBytes: measurement.UndecidedBytes}
 }
 
 func TestCopiesCountOnceIfTheirMergeExceedsTheMemory(t *testing.T) {
@@ -75,8 +81,8 @@ func TestCopiesCountOnceIfTheirMergeExceedsTheMemory(t *testing.T) {
 		packs = append(packs, quorum.ListedObject{ID: model.ID{Sequence: model.NewPackBlock(model.Incarnation{}, uint64(index)).From}, Section: section})
 		requireEqual(t, nil, c.store.Bucket().Put(t.Context(), catalog.Level0Key(packs[index].Partition, packs[index].ID), data))
 	}
-	requireEqual(t, Measurement{TotalBytes: 210 * lineBytes}, c.measureManifest(nil))
-	requireEqual(t, Measurement{TotalBytes: 360 * lineBytes}, c.measureManifest(packs))
+	requireEqual(t, Measurement{TotalBytes: 210 * lineBytes}, c.measureTotals(nil))
+	requireEqual(t, Measurement{TotalBytes: 360 * lineBytes}, c.measureTotals(packs))
 }
 
 func TestCopiesInUncheckedJoinedObjectsCountOnce(t *testing.T) {
@@ -86,7 +92,7 @@ func TestCopiesInUncheckedJoinedObjectsCountOnce(t *testing.T) {
 	c.publishLines(10, 30, markJoined)
 	c.publishLines(20, 40, markJoined)
 	c.publishLines(30, 50)
-	requireEqual(t, Measurement{TotalBytes: 50 * lineBytes}, c.measureManifest(nil))
+	requireEqual(t, Measurement{TotalBytes: 50 * lineBytes}, c.measureTotals(nil))
 }
 
 func TestObjectsBeyondTheLimitsOfASearchAreUndecided(t *testing.T) {
@@ -109,13 +115,13 @@ func TestObjectsBeyondTheLimitsOfASearchAreUndecided(t *testing.T) {
 			c.store = catalog.NewStore(catalog.Config{Bucket: c.store.Bucket(), PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2}})
 			c.publishLines(0, 3*testObjectLimit)
 			c.commitWithoutData(test.objectCount, test.modify)
-			requireEqual(t, test.expected, c.measureManifest(nil))
+			requireEqual(t, test.expected, c.measureTotals(nil))
 		})
 	}
 	t.Run("maxObjectCount of unchecked objects", func(t *testing.T) {
 		c := newFakeCluster(t)
 		c.commitWithoutData(testObjectLimit+2, func(*catalog.Object) {})
-		requireEqual(t, Measurement{TotalBytes: testObjectLimit * lineBytes, UndecidedBytes: 2 * lineBytes}, c.measureManifest(nil))
+		requireEqual(t, Measurement{TotalBytes: testObjectLimit * lineBytes, UndecidedBytes: 2 * lineBytes}, c.measureTotals(nil))
 	})
 }
 

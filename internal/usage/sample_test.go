@@ -186,7 +186,7 @@ func TestFormatsMatchTheirGoldenFiles(t *testing.T) {
 	goldentest.RequireMessage[BatchResult](t, "batch_result.cbor")
 	requireGoldenDocument(t, "v1.counters", countersCodec, countersByTenant{"acme": {1, 2}})
 	requireGoldenDocument(t, "v1.day", newDayDocument(nil, "").Codec, dayRecord{IsFinal: true, Accounts: []account{
-		{Tenant: "acme", Latest: Measurement{1, 2, 3, 0}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
+		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
 	}})
 }
 
@@ -206,21 +206,6 @@ func TestRestoreOfACopyWithOnlyTheMarkerOfTheOpenDayLeavesNoDamage(t *testing.T)
 	requireEqual(t, nil, c.store.Bucket().Delete(t.Context(), key))
 	requireEqual(t, nil, FinishRestore(t.Context(), c.store.Bucket()))
 	requireEqual(t, nil, VerifyDay(t.Context(), c.store.Bucket(), key))
-}
-
-func TestRebuiltManifestKeepsTheIngestionOfItsDay(t *testing.T) {
-	c := newFakeCluster(t)
-	c.measurement = &Measurement{}
-	c.advanceDays(0)
-	// The counter of a rebuilt manifest starts at 0, so at least these bytes are new.
-	c.measurement = &Measurement{TotalBytes: 30, ResetVersion: 1}
-	c.advanceDays(1)
-	knownbug.Expect(t, "A rebuilt manifest loses up to a day of usage", func() error {
-		if len(c.readAllRows()) == 0 {
-			return errors.New("no day has any usage")
-		}
-		return nil
-	})
 }
 
 func TestCountersSurviveACrash(t *testing.T) {

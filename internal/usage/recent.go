@@ -1,0 +1,41 @@
+package usage
+
+import (
+	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
+)
+
+// RecentBytes is the size of a manifest's entries with recent timestamps, less the duplicates that were found.
+//
+// A rebuild loses the manifest's counter, but keeps its entries. Nearly all new entries are recent, and those rarely expire, so
+// the growth of this size between the samples before and after a rebuild replaces that of the counter.
+type RecentBytes struct {
+	// Day is merge.GetDay of the time of the measurement.
+	Day            int64 `cbor:"1,keyasint,omitempty"`
+	YesterdayBytes int64 `cbor:"2,keyasint,omitempty"`
+	// TodayBytes includes later timestamps.
+	TodayBytes int64 `cbor:"3,keyasint,omitempty"`
+}
+
+// addBytes counts entries of a section with timeRange. A tenant object lies within one day.
+func (r *RecentBytes) addBytes(timeRange model.TimeRange, rawBytes int64) {
+	if day := merge.GetDay(timeRange.Min); day >= r.Day {
+		r.TodayBytes += rawBytes
+	} else if day == r.Day-1 {
+		r.YesterdayBytes += rawBytes
+	}
+}
+
+// sumBytesSince returns the size of the entries from firstDay on, which is at least r.Day-1. After r.Day, it is an upper bound.
+func (r *RecentBytes) sumBytesSince(firstDay int64) int64 {
+	if firstDay < r.Day {
+		return r.YesterdayBytes + r.TodayBytes
+	}
+	return r.TodayBytes
+}
+
+// computeGrowth compares r with previous on the days that both cover.
+func (r *RecentBytes) computeGrowth(previous RecentBytes) int64 {
+	firstDay := max(r.Day, previous.Day) - 1
+	return max(0, r.sumBytesSince(firstDay)-previous.sumBytesSince(firstDay))
+}
