@@ -81,3 +81,7 @@ Whether a cluster without them would have survived run 2 is not known.
 
 **Question.** No run has shown rounds of records for ten minutes on healthy machines. Do they keep up there, through the faults, and where does a push wait
 on a node that is a third idle? Execution traces are taken in addition.
+
+## Run 5
+
+**Question.** Do the priority of pushes, rounds that keep their work, and one verification for many resends prevent that collapse?
