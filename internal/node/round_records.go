@@ -15,7 +15,7 @@ import (
 // This file implements compactor.Replicas.
 
 // fetchHedgeDelay is the time after which a second replica is asked for records.
-const fetchHedgeDelay = 2 * time.Second
+const fetchHedgeDelay = 500 * time.Millisecond
 
 func (s *services) ListReplicas(partition model.PartitionID) []model.NodeID {
 	current := s.rings.Current()
@@ -26,7 +26,8 @@ func (s *services) ListReplicas(partition model.PartitionID) []model.NodeID {
 	own, _ := current.GetNode(s.identity.ID)
 	getDistance := func(id model.NodeID) int {
 		member, _ := current.GetNode(id)
-		return slices.Index([]bool{id == s.identity.ID, s.IsReachable(id) && member.Zone == own.Zone, s.IsReachable(id), true}, true)
+		isFast := s.peers.GetCondition(member.GetPeer()) < peer.Slow
+		return slices.Index([]bool{id == s.identity.ID, isFast && member.Zone == own.Zone, isFast, s.IsReachable(id), true}, true)
 	}
 	return slices.SortedStableFunc(slices.Values(members.Replicas[:]), func(a, b model.NodeID) int { return getDistance(a) - getDistance(b) })
 }

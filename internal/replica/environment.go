@@ -33,6 +33,8 @@ type Environment interface {
 	Flush(id model.ID, records []*Record, done func(model.Level0Object, error))
 	// Publish adds objects to their tenants' manifests.
 	Publish(objects []model.Level0Object, done func(error))
+	// ExpeditePublication gives the running publications of objects, which are of large tenants, priority. It may have no effect.
+	ExpeditePublication(objects []model.Level0Object)
 	// PublishRecords adds records of one tenant to its manifest in the next round, which isUrgent starts early.
 	PublishRecords(records []*Record, isUrgent bool, done func(error))
 	// ListUnpublished finds the partition's unpublished level-0 objects in the bucket.

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"ringlog/internal/model"
 )
 
 // A search reads every record and level-0 section in its range, so a tenant that sends much must have few of both. Its
@@ -18,6 +20,10 @@ const (
 	// A publication waits for the next round of each of its tenants, so several must be able to wait together.
 	maxLargePublications   = 32
 	maxLargePublishObjects = 8
+	// maxUrgentPublications replaces maxLargePublications for the start of a publication of urgent notices.
+	maxUrgentPublications = 2 * maxLargePublications
+	// expediteInterval is the time between two calls of Environment.ExpeditePublication.
+	expediteInterval = time.Second
 	// busyHandoverTime is longer than a summary usually takes.
 	busyHandoverTime = 300 * time.Millisecond
 )
@@ -31,6 +37,8 @@ type largeTenants struct {
 	// isBusy is what summaries say. The replica itself acts as busy until busyEndTime.
 	isBusy      bool
 	busyEndTime time.Time
+	// expediteTime is the time of the last search for urgent objects in running publications.
+	expediteTime time.Time
 }
 
 // updateBusyState makes a replica stop flushing before its peers start, and resume only after they have heard that it will.
@@ -67,10 +75,38 @@ func (r *Replica) passFlushTurn() {
 	r.flushTurn++
 }
 
-// advanceLargePublish publishes the objects of large tenants, newest first, because searches need those most. An object
-// is the responsibility of the first-ranked replica that holds its notice and can publish.
+// listUrgentNotices returns the notices in ids for which a ring change or a request waits, oldest first.
+func (r *Replica) listUrgentNotices(now time.Time, ids model.IDSet) (urgent []*Notice) {
+	requested := r.publisher.summarize(now).Requested
+	for _, p := range r.peers {
+		if p.isConnected(now) {
+			requested = requested.Union(p.summary.Publish.Requested)
+		}
+	}
+	for _, notice := range r.notices {
+		if id := notice.Object.ID; (notice.countedPlacement < r.fence || requested.Contains(id)) && ids.Contains(id) {
+			urgent = append(urgent, notice.Notice)
+		}
+	}
+	return urgent
+}
+
+// expediteUrgentNotices keeps urgent notices from waiting behind the backlogs of their tenants' owners.
+func (r *Replica) expediteUrgentNotices(now time.Time) {
+	if len(r.largePublisher.running) == 0 || now.Sub(r.expediteTime) < expediteInterval {
+		return
+	}
+	r.expediteTime = now
+	if urgent := r.listUrgentNotices(now, r.largePublisher.running); len(urgent) > 0 {
+		r.environment.ExpeditePublication(ListNoticeObjects(urgent))
+	}
+}
+
+// advanceLargePublish publishes the objects of large tenants: the urgent ones, and then the newest, because searches need those most.
+// An object is the responsibility of the first-ranked replica that holds its notice and can publish.
 func (r *Replica) advanceLargePublish(now time.Time) {
-	if len(r.notices) == 0 || !r.largePublisher.canStart(now, maxLargePublications) || !r.hasPeerInformation(now) {
+	r.expediteUrgentNotices(now)
+	if len(r.notices) == 0 || !r.largePublisher.canStart(now, maxUrgentPublications) || !r.hasPeerInformation(now) {
 		return
 	}
 	owned := r.state.selectUnpublished(r.noticeIDs).Subtract(r.largePublisher.running)
@@ -87,14 +123,22 @@ func (r *Replica) advanceLargePublish(now time.Time) {
 		}
 	}
 	var batch []*Notice
+	var dueIDs model.IDSet
 	for _, notice := range slices.Backward(r.notices) {
 		id := notice.Object.ID
 		isDue := !now.Before(notice.retryTime) && !notice.storeTime.After(settledTime)
-		if len(batch) < maxLargePublishObjects && id.IsLargeTenantObject() && isDue && owned.Contains(id) {
+		if id.IsLargeTenantObject() && isDue && owned.Contains(id) {
 			batch = append(batch, notice.Notice)
+			dueIDs.Add(id)
 		}
 	}
-	if batch != nil {
-		r.startPublish(&r.largePublisher, now, batch)
+	if batch == nil {
+		return
 	}
+	if urgent := r.listUrgentNotices(now, dueIDs); len(urgent) > 0 {
+		batch = urgent
+	} else if !r.largePublisher.canStart(now, maxLargePublications) {
+		return
+	}
+	r.startPublish(&r.largePublisher, now, batch[:min(len(batch), maxLargePublishObjects)])
 }

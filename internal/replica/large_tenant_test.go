@@ -144,3 +144,41 @@ func TestReplicasTakeTurnsAtFullFlushesOfALargeTenant(t *testing.T) {
 	p.runFor(largeFlushAge)
 	p.requireHoldings(allRanks, 0, 0)
 }
+
+// backloggedEnvironment finishes no publication.
+type backloggedEnvironment struct {
+	*testNode
+	startedIDs, expeditedIDs model.IDSet
+}
+
+func (e *backloggedEnvironment) Publish(objects []model.Level0Object, _ func(error)) {
+	for _, object := range objects {
+		e.startedIDs.Add(object.ID)
+	}
+}
+
+func (e *backloggedEnvironment) ExpeditePublication(objects []model.Level0Object) {
+	for _, object := range objects {
+		e.expeditedIDs.Add(object.ID)
+	}
+}
+
+func TestFencedOrRequestedNoticesPrecedeABacklog(t *testing.T) {
+	const noticeCount = maxLargePublications + 10
+	for name, makeUrgent := range map[string]func(*testPartition){
+		"fence":   func(p *testPartition) { p.nodes[0].SetFence(math.MaxUint32) },
+		"request": func(p *testPartition) { p.nodes[2].RequestPublish(func() {}) },
+	} {
+		p := newTestPartition(t)
+		environment := &backloggedEnvironment{testNode: p.nodes[0]}
+		p.nodes[0].environment, p.sequence = environment, model.LargeTenantSequence
+		for range noticeCount {
+			p.appendRecord(allRanks...)
+			p.runFor(largeFlushAge + time.Second)
+		}
+		requireEqualSlices(t, "the started and expedited objects", []int{environment.startedIDs.Len(), environment.expeditedIDs.Len()}, maxLargePublications, 0)
+		makeUrgent(p)
+		p.runFor(3 * expediteInterval)
+		requireEqualSlices(t, "those after a "+name, []int{environment.startedIDs.Len(), environment.expeditedIDs.Len()}, noticeCount, noticeCount)
+	}
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -17,16 +18,21 @@ import (
 // A replica that disagrees only causes a copy, which the next round omits.
 
 const (
-	// maxOfferDelay is the age from which a record is flushed instead of offered, and from which an offer shows a lag.
-	maxOfferDelay = 20 * time.Second
+	// maxOfferDelay is the age from which a record is flushed instead of offered, and from which an offer shows a lag. An
+	// owner that responds reports ErrRoundsLag earlier.
+	maxOfferDelay = 50 * time.Second
 	// maxOfferedFlushes bounds the unanswered offers of one tenant, in multiples of Policy.FlushBytes.
 	maxOfferedFlushes = 16
 	// maxTailLag is the age of an unread record from which a live tail counts as behind.
 	maxTailLag = time.Second
-	// A tenant uses level 0 for failureFallbackTime after a failed offer, and for fallbackTime after any other cause.
+	// A tenant uses level 0 for failureFallbackTime after a failed offer, for largeFlushAge after a refused one, and for
+	// fallbackTime after any other cause.
 	fallbackTime        = 10 * time.Second
 	failureFallbackTime = 30 * time.Second
 )
+
+// ErrRoundsLag is the result of an offer that the owner has refused, without any work on its records.
+var ErrRoundsLag = errors.New("the rounds of the tenant lag")
 
 // recordOffers is the state of offering records to rounds.
 type recordOffers struct {
@@ -158,12 +164,16 @@ func (r *Replica) startOffer(tenant string, batch *offerBatch) {
 	r.offeredIDs = r.offeredIDs.Union(ids)
 	r.environment.PublishRecords(batch.records, batch.isUrgent, func(err error) {
 		r.offeredIDs = r.offeredIDs.Subtract(ids)
-		if err == nil {
+		switch now := r.environment.Now(); {
+		case err == nil:
 			r.markRecordsPublished(batch.records, ids)
-		} else if len(ids.Intersect(r.recordIDs)) > 0 { // An offer also fails if another one has just released its records.
-			r.startFallback(tenant, r.environment.Now().Add(failureFallbackTime))
-			r.isSummaryDue = true
+		case errors.Is(err, ErrRoundsLag):
+			r.startFallback(tenant, now.Add(largeFlushAge))
+		// An offer also fails if a flush or another offer has released one of its records. The others are then offered again.
+		case r.state.selectUnpublished(ids.Intersect(r.recordIDs)).Len() == len(batch.records):
+			r.startFallback(tenant, now.Add(failureFallbackTime))
 		}
+		r.isSummaryDue = r.isSummaryDue || err != nil
 		r.advance()
 	})
 }

@@ -117,3 +117,24 @@ func TestFlushOfRecordsThatARoundHasReleasedIsNoFailure(t *testing.T) {
 		t.Error("the flusher counts as failing, expected no failure")
 	}
 }
+
+func TestRefusedOfferCausesOnlyAShortFallback(t *testing.T) {
+	p := newOfferingPartition(t)
+	p.runFor(largeFlushAge)
+	p.offers[0].done(ErrRoundsLag)
+	p.runFor(largeFlushAge)
+	p.appendRecord(allRanks...)
+	p.runFor(2 * largeFlushAge)
+	p.requireOfferCounts(2, 1)
+}
+
+func TestOfferWithAFlushedRecordIsRepeatedWithoutIt(t *testing.T) {
+	p := newOfferingPartition(t)
+	flushed := p.appendRecord(allRanks...)
+	p.runFor(largeFlushAge)
+	p.nodes[1].flushHeldRecords(model.NewIDSet(flushed.ID))
+	p.runFor(time.Second)
+	p.offers[0].done(errInjected)
+	p.runFor(2 * largeFlushAge)
+	p.requireOfferCounts(2, 1)
+}

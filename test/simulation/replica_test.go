@@ -257,6 +257,10 @@ func (r *nodeReplica) Publish(objects []model.Level0Object, done func(error)) {
 	r.node.startStorageJob(func() { done(r.node.storage.Publish(context.Background(), objects)) })
 }
 
+func (r *nodeReplica) ExpeditePublication(objects []model.Level0Object) {
+	r.node.world.startTask(r.node.process, func() { _ = r.node.storage.ExpeditePublication(context.Background(), objects) }) // The replica repeats it.
+}
+
 func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
 	r.node.world.publicationCount++
 	r.node.startStorageJob(func() {

@@ -11,8 +11,8 @@ type metrics struct {
 	level0, published, compacted merge.StageMetrics
 	roundDurations               prometheus.Histogram
 
-	duplicates, expiredObjects, adoptedObjects, deletedObjects, maintenanceErrors prometheus.Counter
-	expiredEntries, quarantinedRecords, mergeParts, repeatedMergeParts            prometheus.Counter
+	duplicates, expiredObjects, adoptedObjects, deletedObjects, maintenanceErrors     prometheus.Counter
+	expiredEntries, quarantinedRecords, mergeParts, repeatedMergeParts, refusedOffers prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -46,6 +46,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		deletedObjects:     newCounter("deleted_objects", "Objects deleted from the bucket."),
 		mergeParts:         newCounter("merge_parts", "Parts of large merges that this node wrote."),
 		repeatedMergeParts: newCounter("repeated_merge_parts", "Parts of large merges that failed on a peer and were repeated."),
+		refusedOffers:      newCounter("refused_offers", "Offers of records that went to level 0, because the rounds of their tenant lagged."),
 		maintenanceErrors:  newCounter("maintenance_errors", "Failed runs of background compaction, collection or deletion."),
 	}
 }

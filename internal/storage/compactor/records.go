@@ -22,11 +22,10 @@ type Replicas interface {
 func (c *Compactor) readRecords(ctx context.Context, partition model.PartitionID, ids []model.ID) ([][]byte, error) {
 	payloadsByID, missing := make(map[model.ID][]byte, len(ids)), slices.Clone(ids)
 	var failures error
-	for nodes := c.config.Replicas.ListReplicas(partition); len(missing) > 0; {
-		if len(nodes) == 0 {
-			return nil, errors.Join(fmt.Errorf("no replica of partition %d has returned record %s", partition, missing[0]), failures)
-		}
+	hasReply := false
+	for nodes := c.config.Replicas.ListReplicas(partition); len(missing) > 0 && len(nodes) > 0; {
 		fetched, err := c.config.Replicas.FetchRecords(ctx, nodes, partition, missing)
+		hasReply = hasReply || err == nil
 		if len(fetched.Records) == 0 {
 			nodes, failures = nodes[1:], errors.Join(failures, err)
 		}
@@ -38,9 +37,12 @@ func (c *Compactor) readRecords(ctx context.Context, partition model.PartitionID
 			return isFetched
 		})
 	}
+	if !hasReply {
+		return nil, errors.Join(fmt.Errorf("no replica of partition %d has replied", partition), failures)
+	}
 	payloads := make([][]byte, len(ids))
 	for index, id := range ids {
 		payloads[index] = payloadsByID[id]
 	}
-	return payloads, nil
+	return payloads, ctx.Err()
 }

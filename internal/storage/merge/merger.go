@@ -105,6 +105,8 @@ type Output struct {
 	SharedHashes []byte `cbor:"20,keyasint,omitempty"`
 	// CopyHolders holds the probed objects that may have an entry which the merge has omitted.
 	CopyHolders []catalog.Object `cbor:"21,keyasint,omitempty"`
+	// MissingRecords holds the records that had left their replicas. Objects may lack any of their entries.
+	MissingRecords []Record `cbor:"22,keyasint,omitempty"`
 	// PartHolders holds the Objects and the CopyHolders of each part.
 	PartHolders [][]catalog.Object `cbor:"-"`
 	// RepeatingIDs names the objects of a round that are unchecked because they may repeat an entry of its checked ones.

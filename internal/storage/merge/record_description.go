@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -39,6 +40,11 @@ func (r *Record) GetTimeRange() model.TimeRange {
 	return model.TimeRange{Min: r.MinTime, Max: r.MaxTime}
 }
 
+// NewMissingError returns the error for a record that has left its replicas.
+func (r *Record) NewMissingError() error {
+	return fmt.Errorf("no replica of partition %d has returned record %s", r.Partition, r.GetID())
+}
+
 // estimateMemory returns the memory of the record in a recordSorter.
 func (r *Record) estimateMemory() int64 {
 	return estimateSorterMemory(int64(r.RawBytes), int64(r.EntryCount))
@@ -69,6 +75,9 @@ func (m *Merger) DescribeRecords(ctx context.Context, tenant string, records []R
 		}
 		err = m.config.Scheduler.Run(ctx, sched.Request{Class: sched.Flush, Tenant: tenant}, func(checkpoint func() error) error {
 			for index, payload := range payloads {
+				if payload == nil {
+					return batch[index].NewMissingError()
+				}
 				record, err := describeRecord(batch[index], payload)
 				if err != nil {
 					return err

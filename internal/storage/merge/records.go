@@ -20,7 +20,7 @@ import (
 // Such parts overlap, so two of them may have copies of one entry. Each part therefore returns a hash of every entry that another
 // part could have, and a part that repeats a hash is left unchecked (I13).
 
-// ReadRecordsFunc returns the payloads of records of one partition, in the order of ids.
+// ReadRecordsFunc returns the payloads of records of one partition, in the order of ids. That of a record which has left its replicas is nil.
 type ReadRecordsFunc func(ctx context.Context, partition model.PartitionID, ids []model.ID) ([][]byte, error)
 
 const (
@@ -97,7 +97,12 @@ func (m *localMerge) sortRecords(ctx context.Context, timeRange model.TimeRange)
 		}); err != nil {
 			return nil, err
 		}
-		for _, payload := range slices.Concat(payloads...) {
+		batchRecords := slices.Concat(batch...)
+		for index, payload := range slices.Concat(payloads...) {
+			if payload == nil {
+				m.output.MissingRecords = append(m.output.MissingRecords, batchRecords[index])
+				continue
+			}
 			if err := cmp.Or(scanner.ScanRecord(payload, sorter.addRows), m.slot.Checkpoint(ctx)); err != nil {
 				return nil, err
 			}

@@ -158,6 +158,7 @@ func (m *Merger) runParts(ctx context.Context, transaction *catalog.Transaction,
 	for _, output := range outputs {
 		total.Objects = append(total.Objects, output.Objects...)
 		total.DuplicateCount += output.DuplicateCount
+		total.MissingRecords = append(total.MissingRecords, output.MissingRecords...)
 		total.PartHolders = append(total.PartHolders, slices.Concat(output.Objects, output.CopyHolders))
 	}
 	if err != nil {

@@ -19,7 +19,7 @@ const (
 
 // Offer asks the owner of a large tenant to commit level-0 sections or records in its next round.
 type Offer struct {
-	// Objects is empty only if Records is not. Each element has only the tenant's section.
+	// Objects is empty exactly if Records is not. Each element has only the tenant's section.
 	Objects []model.Level0Object `cbor:"1,keyasint"`
 	// Published holds subsets of the ledgers of the objects' partitions.
 	Published catalog.Level0Set `cbor:"2,keyasint"`
@@ -28,6 +28,8 @@ type Offer struct {
 	// Records are of Tenant.
 	Tenant  string                `cbor:"4,keyasint,omitempty"`
 	Records []merge.OfferedRecord `cbor:"5,keyasint,omitempty"`
+	// Expedited, if not empty, replaces Objects and Records. The call makes Tenant's queued offers of these objects urgent, and returns.
+	Expedited catalog.Level0Set `cbor:"6,keyasint,omitempty"`
 }
 
 // OfferResult is the reply to an Offer. Every section that it does not name is committed.
@@ -36,6 +38,8 @@ type OfferResult struct {
 	Message string            `cbor:"2,keyasint,omitempty"`
 	// RecordFailure is empty if all records are committed.
 	RecordFailure string `cbor:"3,keyasint,omitempty"`
+	// IsRefused means that RecordFailure is replica.ErrRoundsLag.
+	IsRefused bool `cbor:"4,keyasint,omitempty"`
 }
 
 // offerObjects has each tenant's owner commit its sections of objects, and records those that fail.
@@ -63,4 +67,15 @@ func (p *publication) offerSections(ctx context.Context, sections []*level0Secti
 		err = errors.New(result.Message)
 	}
 	p.recordFailure(sections, err)
+}
+
+// ExpeditePublication asks the owners of the tenants of objects to take their queued sections first.
+func (p *Publisher) ExpeditePublication(ctx context.Context, objects []model.Level0Object) error {
+	groups := groupTenants(objects, 0)
+	return p.environment.RunTasks(len(groups), maxParallelOffers, func(index int) error {
+		sections := groups[index].tenants[0]
+		offer := Offer{Tenant: sections[0].Summary.Tenant, Expedited: collectSources(sections)}
+		_, err := p.config.SendOffer(ctx, p.config.ListOwners(offer.Tenant, 1)[0], offer)
+		return err
+	})
 }

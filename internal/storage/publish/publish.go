@@ -46,6 +46,8 @@ type Config struct {
 	// RecheckMetrics counts the objects that a round wrote a second time, and Metrics all others.
 	Metrics, RecheckMetrics merge.StageMetrics
 	RoundDurations          prometheus.Observer
+	// RefusalCounter counts the offers that a lagging queue has refused.
+	RefusalCounter prometheus.Counter
 	// AdoptionCounter counts the objects that were published from their footers.
 	AdoptionCounter prometheus.Counter
 }

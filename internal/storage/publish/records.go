@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/replica"
 	"ringlog/internal/storage/merge"
 )
@@ -31,11 +32,38 @@ func (p *Publisher) PublishRecords(ctx context.Context, partition model.Partitio
 	if offer.Records, err = p.config.Merger.DescribeRecords(ctx, offer.Tenant, headers); err != nil {
 		return err
 	}
-	result, err := p.config.SendOffer(ctx, p.config.ListOwners(offer.Tenant, 1)[0], offer)
+	owner := p.config.ListOwners(offer.Tenant, 1)[0]
+	result, err := p.config.SendOffer(ctx, owner, offer)
+	if next := p.config.ListOwners(offer.Tenant, 1)[0]; err != nil && next != owner {
+		result, err = p.config.SendOffer(ctx, next, offer)
+	}
+	if err == nil && result.IsRefused {
+		return replica.ErrRoundsLag
+	}
 	if err == nil && result.RecordFailure != "" {
 		return errors.New(result.RecordFailure)
 	}
 	return err
+}
+
+// commitRecordOffers returns a result for each of offers. A record that has left its replicas fails only its own offer.
+func (p *Publisher) commitRecordOffers(ctx context.Context, offers []*queuedOffer) []OfferResult {
+	pass := publication{Publisher: p, isRound: true, failed: catalog.Level0Set{}}
+	records := listOfferedRecords(offers)
+	err := catalog.RetryConflicts(func() (err error) {
+		defer recovery.RecoverTo(&err)
+		return pass.commitRecords(ctx, offers[0].Tenant, records, true)
+	})
+	isMissing := func(record merge.OfferedRecord) bool { return pass.failed[record.Partition].Contains(record.GetID()) }
+	results := make([]OfferResult, len(offers))
+	for index, offer := range offers {
+		if err != nil {
+			results[index].RecordFailure = err.Error()
+		} else if missingIndex := slices.IndexFunc(offer.Records, isMissing); missingIndex >= 0 {
+			results[index].RecordFailure = offer.Records[missingIndex].NewMissingError().Error()
+		}
+	}
+	return results
 }
 
 // listOfferedRecords returns each record of offers once.
@@ -53,6 +81,7 @@ func listOfferedRecords(offers []*queuedOffer) (records []merge.OfferedRecord) {
 }
 
 // commitRecords commits those of records that the tenant's root does not list. With omitsResends, it uses p.resends.
+// It adds those that a part could not read to p.failed. Their entries in other parts are ordinary copies.
 func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.OfferedRecord, omitsResends bool) error {
 	transaction, err := p.store.Begin(ctx, tenant)
 	if err != nil {
@@ -84,6 +113,10 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 	if err != nil {
 		return err
 	}
+	for _, record := range output.MissingRecords {
+		p.failed.AddID(record.Partition, record.GetID())
+	}
+	records = slices.DeleteFunc(records, func(record merge.OfferedRecord) bool { return p.failed[record.Partition].Contains(record.GetID()) })
 	sources := catalog.Level0Set{}
 	for _, record := range slices.Concat(records, omitted) {
 		sources.AddID(record.Partition, record.GetID())

@@ -57,9 +57,10 @@ func listRecordHolders(records []merge.OfferedRecord, inputs []merge.Input, outp
 	}
 	for part, input := range inputs {
 		for _, record := range input[0].Records {
+			recordIndex, isCommitted := indexes[record]
 			for index := range output.PartHolders[part] {
-				if object := &output.PartHolders[part][index]; object.Section.TimeRange.Overlaps(record.GetTimeRange()) {
-					holders[indexes[record]] = append(holders[indexes[record]], object.ID)
+				if object := &output.PartHolders[part][index]; isCommitted && object.Section.TimeRange.Overlaps(record.GetTimeRange()) {
+					holders[recordIndex] = append(holders[recordIndex], object.ID)
 				}
 			}
 		}

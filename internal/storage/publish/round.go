@@ -9,6 +9,8 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
+	"ringlog/internal/replica"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/merge"
@@ -18,9 +20,9 @@ import (
 // merges all that have arrived into checked objects in the final encoding, and commits them with one conditional PUT.
 // Such a round takes whole sections, whatever their timestamps, and waits for no partition (T9).
 //
-// The owner has no state besides the offers whose calls are waiting, and no goroutine besides theirs: one of the calls
-// runs the round for all. If that call is canceled, another one takes over. If the owner fails, the partitions repeat
-// their offers elsewhere. Two owners at once only waste work, because the commit enforces I13.
+// The owner has no state besides the offers whose calls are waiting. One of the calls starts a round, which is canceled only when
+// all of its calls are. If the owner fails, the partitions repeat their offers elsewhere. Two owners at once only waste work,
+// because the commit enforces I13.
 
 const (
 	// DefaultRoundInterval is the time between the starts of a tenant's rounds.
@@ -33,44 +35,13 @@ const (
 	offerPollInterval = 100 * time.Millisecond
 )
 
-// queuedOffer is an offer whose call is waiting. roundQueues.mutex guards result and wake.
-type queuedOffer struct {
-	Offer
-	result *OfferResult
-	// wake, if not nil, ends the current wait of the call.
-	wake func()
-	// urgency is the share of an early round that the offer fills.
-	urgency float64
-}
-
-// roundQueue holds the offers of one tenant that have no result, oldest first.
-type roundQueue struct {
-	offers    []*queuedOffer
-	isRunning bool
-	// lastStart is when the last round started or, before the first one, when the first offer arrived.
-	lastStart time.Time
-}
-
-func (q *roundQueue) isUrgent() bool {
-	var urgency float64
-	for _, offer := range q.offers {
-		urgency += offer.urgency
-	}
-	return urgency >= 1 || slices.ContainsFunc(q.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
-}
-
-// selectOffers returns the offers of the next round, oldest first: all with records, and those of about maxSections. The newest
-// sections go first, because searches need them most. The oldest offer is always taken, or a backlog would stop a ring change.
-func (q *roundQueue) selectOffers(maxSections int) (selected []*queuedOffer) {
-	maxSections -= len(q.offers[0].Objects)
-	for _, offer := range slices.Backward(q.offers[1:]) {
-		if len(offer.Objects) <= max(maxSections, 0) {
-			selected, maxSections = append(selected, offer), maxSections-len(offer.Objects)
-		}
-	}
-	selected = append(selected, q.offers[0])
-	slices.Reverse(selected)
-	return selected
+// runningRound is a round that has started.
+type runningRound struct {
+	queue  *roundQueue
+	offers []*queuedOffer
+	cancel func()
+	// ended is closed after the last action of the round.
+	ended chan struct{}
 }
 
 // roundQueues holds the queue of each tenant that has had an offer within the last round interval.
@@ -79,8 +50,12 @@ type roundQueues struct {
 	queues map[string]*roundQueue
 }
 
-// HandleOffer returns when a round has committed the sections of offer, or has failed to.
+// HandleOffer returns when a round has committed the records or the sections of offer, or has failed to.
 func (p *Publisher) HandleOffer(ctx context.Context, offer Offer) (OfferResult, error) {
+	if len(offer.Expedited) > 0 {
+		p.expediteOffers(offer.Tenant, offer.Expedited)
+		return OfferResult{}, nil
+	}
 	if len(offer.Records) == 0 {
 		groups := groupTenants(offer.Objects, 0)
 		if len(groups) != 1 {
@@ -88,24 +63,42 @@ func (p *Publisher) HandleOffer(ctx context.Context, offer Offer) (OfferResult, 
 		}
 		offer.Tenant = groups[0].tenants[0][0].Summary.Tenant
 	}
-	own := &queuedOffer{Offer: offer, urgency: p.budget.MeasureUrgency(offer.Records)}
+	own := &queuedOffer{Offer: offer, urgency: p.budget.MeasureUrgency(offer.Records), arrivalTime: p.environment.MonotonicNow()}
 	for _, object := range offer.Objects {
-		own.urgency += float64(object.Sections[0].RawBytes) / urgentSectionBytes
+		own.rawBytes += object.Sections[0].RawBytes
 	}
-	queue := p.enqueueOffer(offer.Tenant, own)
+	own.urgency += float64(own.rawBytes) / urgentSectionBytes
+	for index := range offer.Records {
+		own.rawBytes += int64(offer.Records[index].RawBytes)
+	}
+	queue := p.enqueueOffer(own)
+	if queue == nil {
+		p.config.RefusalCounter.Inc()
+		return OfferResult{RecordFailure: replica.ErrRoundsLag.Error(), IsRefused: true}, nil
+	}
 	defer p.dequeueOffer(queue, own)
 	for ctx.Err() == nil {
-		result, offers := p.pollOffer(queue, own)
+		result, runRound := p.pollOffer(ctx, queue, own)
 		switch {
 		case result != nil:
 			return *result, nil
-		case offers != nil:
-			p.finishRound(queue, offers, p.runRound(ctx, queue, offers))
-		default:
+		case runRound == nil:
 			p.waitForRound(ctx, queue, own)
+		case p.environment.IsSequential:
+			runRound()
+		default:
+			go runRound()
 		}
 	}
 	return OfferResult{}, ctx.Err()
+}
+
+func (p *Publisher) expediteOffers(tenant string, objects catalog.Level0Set) {
+	p.rounds.mutex.Lock()
+	defer p.rounds.mutex.Unlock()
+	if queue := p.rounds.queues[tenant]; queue != nil {
+		queue.markUrgentOffers(objects)
+	}
 }
 
 // waitForRound returns when a round of queue has ended or may be due, or when ctx ends.
@@ -123,56 +116,97 @@ func (p *Publisher) waitForRound(ctx context.Context, queue *roundQueue, own *qu
 	_ = p.environment.Sleep(ctx, delay) // The caller checks its ctx.
 }
 
-func (p *Publisher) enqueueOffer(tenant string, offer *queuedOffer) *roundQueue {
+// enqueueOffer returns nil if the queue of the tenant refuses offer.
+func (p *Publisher) enqueueOffer(offer *queuedOffer) *roundQueue {
 	p.rounds.mutex.Lock()
 	defer p.rounds.mutex.Unlock()
-	queue := p.rounds.queues[tenant]
+	queue, now := p.rounds.queues[offer.Tenant], offer.arrivalTime
 	if queue == nil {
-		now := p.environment.Now()
 		maps.DeleteFunc(p.rounds.queues, func(_ string, other *roundQueue) bool {
 			return len(other.offers) == 0 && now.Sub(other.lastStart) > 2*p.config.RoundInterval
 		})
-		queue = &roundQueue{lastStart: now}
-		p.rounds.queues[tenant] = queue
+		queue = &roundQueue{lastStart: now, capacityBytes: urgentSectionBytes}
+		p.rounds.queues[offer.Tenant] = queue
+	}
+	if len(offer.Records) > 0 && !offer.IsUrgent && queue.isLagging(now) {
+		return nil
 	}
 	queue.offers = append(queue.offers, offer)
 	return queue
 }
 
+// dequeueOffer removes offer. If it was the last one that waited for its round, it cancels that round and waits for its end.
 func (p *Publisher) dequeueOffer(queue *roundQueue, offer *queuedOffer) {
 	p.rounds.mutex.Lock()
-	defer p.rounds.mutex.Unlock()
 	queue.offers = slices.DeleteFunc(queue.offers, func(other *queuedOffer) bool { return other == offer })
+	round := offer.round
+	isLast := round != nil && offer.result == nil && !slices.ContainsFunc(queue.offers, func(other *queuedOffer) bool { return other.round == round })
+	p.rounds.mutex.Unlock()
+	if isLast && !p.environment.IsSequential {
+		round.cancel()
+		<-round.ended
+	}
 }
 
-// pollOffer returns the result of own, or the offers of a round that the caller must run and finish, or neither.
-func (p *Publisher) pollOffer(queue *roundQueue, own *queuedOffer) (*OfferResult, []*queuedOffer) {
+// pollOffer returns the result of own, or a round that the caller must run, or neither.
+func (p *Publisher) pollOffer(ctx context.Context, queue *roundQueue, own *queuedOffer) (_ *OfferResult, runRound func()) {
 	p.rounds.mutex.Lock()
 	defer p.rounds.mutex.Unlock()
-	now := p.environment.Now()
-	elapsed := now.Sub(queue.lastStart).Abs() // The clock may step back.
+	now := p.environment.MonotonicNow()
+	elapsed := now.Sub(queue.lastStart).Abs() // The clock of a simulation may step back.
 	if own.result != nil || queue.isRunning || elapsed < p.config.RoundInterval/backlogSpeedup {
 		return own.result, nil
 	}
-	offers := queue.selectOffers(p.budget.GetRoundFanIn())
+	offers := queue.selectOffers(p.budget.GetRoundFanIn(), now)
 	if len(offers) == len(queue.offers) && !queue.isUrgent() && elapsed < p.config.RoundInterval {
 		return nil, nil
 	}
-	queue.isRunning = true
-	queue.lastStart = now
-	return nil, offers
+	queue.isRunning, queue.lastStart = true, now
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	round := &runningRound{queue: queue, offers: offers, cancel: cancel, ended: make(chan struct{})}
+	for _, offer := range offers {
+		offer.round = round
+	}
+	return nil, func() { p.runRound(ctx, round) }
 }
 
-// finishRound gives offers their result. With nil, they stay in the queue, and the next round is due at once.
-func (p *Publisher) finishRound(queue *roundQueue, offers []*queuedOffer, result *OfferResult) {
+// runRound commits the records of round and then its sections, and gives each offer a result.
+func (p *Publisher) runRound(ctx context.Context, round *runningRound) {
+	defer close(round.ended)
+	defer round.cancel()
+	var recordOffers, sectionOffers []*queuedOffer
+	for _, offer := range round.offers {
+		if len(offer.Records) > 0 {
+			recordOffers = append(recordOffers, offer)
+		} else {
+			sectionOffers = append(sectionOffers, offer)
+		}
+	}
+	if len(recordOffers) > 0 {
+		p.finishOffers(round, recordOffers, p.commitRecordOffers(ctx, recordOffers), len(sectionOffers) == 0)
+	}
+	if len(sectionOffers) > 0 {
+		p.finishOffers(round, sectionOffers, slices.Repeat([]OfferResult{p.commitSectionOffers(ctx, sectionOffers)}, len(sectionOffers)), true)
+	}
+}
+
+// finishOffers gives each of offers its element of results. isLast ends round.
+func (p *Publisher) finishOffers(round *runningRound, offers []*queuedOffer, results []OfferResult, isLast bool) {
 	p.rounds.mutex.Lock()
 	defer p.rounds.mutex.Unlock()
-	queue.isRunning = false
-	if result == nil {
-		queue.lastStart = queue.lastStart.Add(-p.config.RoundInterval)
+	queue := round.queue
+	if isLast {
+		duration := p.environment.MonotonicNow().Sub(queue.lastStart)
+		p.config.RoundDurations.Observe(duration.Seconds())
+		var rawBytes int64
+		for _, offer := range round.offers {
+			rawBytes += offer.rawBytes
+		}
+		bytesPerSecond := float64(max(rawBytes, p.budget.RoundPartBytes)) / max(duration, offerPollInterval).Seconds()
+		queue.isRunning, queue.capacityBytes = false, int64(bytesPerSecond*targetRoundDuration.Seconds())
 	}
-	for _, offer := range offers {
-		offer.result = result
+	for index, offer := range offers {
+		offer.result = &results[index]
 	}
 	for _, offer := range queue.offers {
 		if offer.wake != nil {
@@ -182,8 +216,8 @@ func (p *Publisher) finishRound(queue *roundQueue, offers []*queuedOffer, result
 	queue.offers = slices.DeleteFunc(queue.offers, func(offer *queuedOffer) bool { return offer.result != nil })
 }
 
-// runRound commits the records and the sections of offers. It returns nil if ctx ends.
-func (p *Publisher) runRound(ctx context.Context, queue *roundQueue, offers []*queuedOffer) *OfferResult {
+// commitSectionOffers returns the result of all of offers.
+func (p *Publisher) commitSectionOffers(ctx context.Context, offers []*queuedOffer) OfferResult {
 	pass := publication{Publisher: p, isRound: true, published: catalog.Level0Set{}, failed: catalog.Level0Set{}}
 	offered := catalog.Level0Set{}
 	var objects []model.Level0Object
@@ -198,24 +232,18 @@ func (p *Publisher) runRound(ctx context.Context, queue *roundQueue, offers []*q
 			}
 		}
 	}
-	start := p.environment.Now()
-	var result OfferResult
-	if records := listOfferedRecords(offers); len(records) > 0 {
-		if err := catalog.RetryConflicts(func() error { return pass.commitRecords(ctx, offers[0].Tenant, records, true) }); err != nil {
-			result.RecordFailure = err.Error()
-		}
-	}
-	if len(objects) > 0 {
+	publishSections := func() (err error) {
+		defer recovery.RecoverTo(&err)
 		pass.publishTenant(ctx, groupTenants(objects, 0)[0].tenants[0], func() {})
+		return ctx.Err()
 	}
-	if ctx.Err() != nil {
-		return nil
+	if err := publishSections(); err != nil {
+		return OfferResult{Failed: offered, Message: err.Error()}
 	}
-	p.config.RoundDurations.Observe(p.environment.Now().Sub(start).Seconds())
 	if err := pass.failures.Err(); err != nil {
-		result.Failed, result.Message = pass.failed, err.Error()
+		return OfferResult{Failed: pass.failed, Message: err.Error()}
 	}
-	return &result
+	return OfferResult{}
 }
 
 func newRoundJob(transaction *catalog.Transaction, inputs []merge.Input) merge.Job {

@@ -83,6 +83,8 @@ func (s *fakeStorage) Publish(_ context.Context, objects []model.Level0Object) e
 	return nil
 }
 
+func (*fakeStorage) ExpeditePublication(context.Context, []model.Level0Object) error { return nil }
+
 func (*fakeStorage) PublishRecords(context.Context, model.PartitionID, []*replica.Record, bool) error {
 	return errors.ErrUnsupported
 }

@@ -24,6 +24,7 @@ type Storage interface {
 	CheckRecord(payload []byte) error
 	Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []flush.TenantRecords) (model.Level0Object, error)
 	Publish(ctx context.Context, objects []model.Level0Object) error
+	ExpeditePublication(ctx context.Context, objects []model.Level0Object) error
 	PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool) error
 	ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error)
 	FindLatestTimestamp(ctx context.Context, partition model.PartitionID) (int64, error)

@@ -25,7 +25,6 @@ const (
 	batchSyncDelay = 8 * time.Millisecond
 	summaryTimeout = 2 * time.Second
 	fetchTimeout   = 10 * time.Second
-	offerTimeout   = 40 * time.Second
 	diskTimeout    = time.Minute
 	flushTimeout   = 5 * time.Minute
 	publishTimeout = 30 * time.Minute
@@ -178,10 +177,18 @@ func (p *partition) Publish(objects []model.Level0Object, done func(error)) {
 	}, done)
 }
 
+func (p *partition) ExpeditePublication(objects []model.Level0Object) {
+	runAction(p, "expedite_publication", fetchTimeout, func(ctx context.Context) error {
+		_ = p.ingester.config.Storage.ExpeditePublication(ctx, objects) // The publication itself reports a failed owner.
+		return nil
+	}, func(error) {})
+}
+
+// PublishRecords has a timeout that no slow round reaches, because the flush that follows it would repeat the round's work.
 func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
-	runOperation(p, "publish_records", offerTimeout, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent)
-	}, func(_ struct{}, err error) { done(err) })
+	runAction(p, "publish_records", flushTimeout, func(ctx context.Context) error {
+		return p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent)
+	}, done)
 }
 
 func (p *partition) ListUnpublished(done func([]model.Level0Object, error)) {
@@ -208,7 +215,7 @@ func runOperation[Result any](p *partition, name string, timeout time.Duration, 
 		defer cancel()
 		result, err := operation(ctx)
 		_, isPublished := errors.AsType[*replica.PublishedRecordsError](err)
-		if err != nil && i.background.Err() == nil && !isPublished && !errors.Is(err, replica.ErrBatchTooLarge) {
+		if err != nil && i.background.Err() == nil && !isPublished && !errors.Is(err, replica.ErrBatchTooLarge) && !errors.Is(err, replica.ErrRoundsLag) {
 			i.config.Logger.Warn("replica operation failed and will be retried", "operation", name, "partition", p.members.ID, "error", err)
 			i.metrics.failures.WithLabelValues(name).Inc()
 		}
