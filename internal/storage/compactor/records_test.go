@@ -230,3 +230,34 @@ func TestRoundOmitsAResentRecordOnlyIfItsOriginalIsStored(t *testing.T) {
 		})
 	}
 }
+
+func TestResendsShareOneVerificationOfAnObjectThatStillExists(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDeleted         bool
+		delay             time.Duration
+		expectedPartCount float64
+	}{
+		"recent verification":  {expectedPartCount: 1},
+		"expired verification": {delay: 6 * time.Minute, expectedPartCount: 2},
+		"deleted object":       {isDeleted: true, expectedPartCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				owner := f.newRecordOwner(0)
+				start, originals := time.Now(), []record{f.newRecord(push{largeTenant, 5, 2, time.Second})}
+				for range 2 {
+					owner.runRound(originals, 10, start, start)
+				}
+				// Only a second verification would read the summary.
+				object := f.listObjects(largeTenant)[0]
+				f.corruptObject(object.Key(), object.SummaryOffset+10)
+				if test.isDeleted {
+					requireNoError(t, f.bucket.Delete(t.Context(), object.Key()))
+				}
+				time.Sleep(test.delay)
+				owner.runRound(originals, 10, start, start)
+				owner.requirePartCount(test.expectedPartCount)
+			})
+		})
+	}
+}

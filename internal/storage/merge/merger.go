@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
+	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/block"
@@ -54,6 +56,8 @@ type Merger struct {
 	load          loadMeter
 	// attempts holds the budget for repeating late parts.
 	attempts *peer.Table[int]
+	// verificationTimes holds, by object key, the monotonic time of the last successful verifyChecksums.
+	verificationTimes *otter.Cache[string, time.Time]
 }
 
 // New returns a Merger.
@@ -65,6 +69,8 @@ func New(config Config) *Merger {
 		environment: environment,
 		budget:      config.Budget,
 		attempts:    peer.NewTable(func(int) peer.Condition { return peer.Healthy }),
+
+		verificationTimes: otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxCachedVerifications, Executor: func(run func()) { run() }}),
 	}
 }
 
