@@ -19,7 +19,8 @@
 //
 // Rounds. A partition offers a large tenant's records to the tenant's owner, and waits for the commit. If that fails,
 // it flushes the tenant for 30 s, and offers the sections to up to three owners. An owner runs one round at a time:
-// every 10 s, or every 2 s while a part and a half of hot records or 128 MiB of other lines wait.
+// every 10 s, or every 2 s while a part and a half of hot records or 128 MiB of other lines wait. round_queue.go says
+// which offers it takes or refuses under overload.
 //
 //  1. It cuts hot records, which share a few services, into parts by time, and the others into up to four key ranges
 //     first. It omits a resend of a record from the last 5 minutes by its SHA-256, with the verification of step 4. A
@@ -33,7 +34,8 @@
 //     fast encoding.
 //  4. It probes the checked objects for copies, and omits those entries. The nodes that built the objects only exclude
 //     those without a candidate. The others are read from the bucket, and an entry is omitted only after every checksum
-//     of the object with its copy has been verified there. A window whose probe fails is unchecked.
+//     of the object with its copy has been verified there, within the last 5 minutes. A window whose probe fails is
+//     unchecked.
 //  5. The owner commits all parts and their sources' IDs at once. It probes again the objects that the commit leaves
 //     unchecked, marks them as checked, and rewrites only those with a copy.
 package publish
