@@ -92,6 +92,9 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 	if parameters.err != nil {
 		return parameters.err
 	}
+	if err := admission.PredictCost(request.Context(), time.Duration(end-start), parameters.values.Get("query"), parameters.values.Get("limit")); err != nil {
+		return err
+	}
 	if query.Metric != nil {
 		steps := parameters.getSteps(start, end)
 		if parameters.err != nil {

@@ -12,12 +12,16 @@ import (
 	"ringlog/internal/recovery"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
 
 // ringWaitTimeout bounds the wait for the ring version that a request names.
 const ringWaitTimeout = time.Second
+
+// listingPriority lets a listing precede the scans of its tenant.
+const listingPriority = -1
 
 // Server answers the requests of Clients from the replicas of one node.
 type Server struct {
@@ -28,6 +32,8 @@ type Server struct {
 	FindReplica func(model.PartitionID) (target *replica.Replica, lock sync.Locker, ringVersion uint64)
 	// CheckRecord returns an error if the checksums of a payload are wrong.
 	CheckRecord func(payload []byte) error
+	// Scheduler, which may be nil, runs the listings.
+	Scheduler *sched.Scheduler
 
 	waitingTenants WaitingTenants
 }
@@ -108,21 +114,31 @@ func (s *Server) HandleList(ctx context.Context, encoded []byte) (_ []byte, err 
 	if err := transport.Unmarshal(encoded, &request); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "decode a list request of %d bytes: %w", len(encoded), err)
 	}
-	response, err := s.listReplica(ctx, request)
+	// The listing of a backlog takes milliseconds. Without a slot, it would precede the pushes of all tenants.
+	slot, err := s.Scheduler.Acquire(ctx, sched.Request{Class: sched.Search, Tenant: request.Tenant, Priority: listingPriority})
+	if err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	response, err := s.listReplica(ctx, slot, request)
 	if err != nil {
 		return nil, err
 	}
 	return transport.Marshal(response)
 }
 
-func (s *Server) listReplica(ctx context.Context, request listRequest) (listResponse, error) {
+func (s *Server) listReplica(ctx context.Context, slot *sched.Slot, request listRequest) (listResponse, error) {
 	target, lock, ringVersion := s.FindReplica(request.Partition)
 	if request.RingVersion > ringVersion {
 		s.Rings.Observe(request.RingVersion)
 		if target == nil {
-			ctx, cancel := context.WithTimeout(ctx, ringWaitTimeout)
-			defer cancel()
-			if _, err := s.Rings.WaitForVersion(ctx, request.RingVersion); err == nil {
+			err := slot.RunBlocking(ctx, func() error {
+				ctx, cancel := context.WithTimeout(ctx, ringWaitTimeout)
+				defer cancel()
+				_, err := s.Rings.WaitForVersion(ctx, request.RingVersion)
+				return err
+			})
+			if err == nil {
 				target, lock, ringVersion = s.FindReplica(request.Partition)
 			}
 		}

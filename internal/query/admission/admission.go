@@ -10,7 +10,7 @@
 // refuses nothing, and its successor learns of the running queries from their renewals.
 //
 // A tenant has one window for each cost class, so that no query is refused because of far more expensive ones. A query begins
-// as a cheap one, and moves up before it sends the tasks that make it a scan. A heavy query is slow without any queue, and is late
+// as a cheap one, and moves up before it sends the tasks that make it a scan, or by PredictCost. A heavy query is slow without any queue, and is late
 // only after a longer time.
 package admission
 
@@ -30,6 +30,8 @@ type runningQuery struct {
 	mutex     sync.Mutex
 	key       windowKey
 	costBytes int64
+	// signature is 0 before PredictCost.
+	signature uint64
 	// releaseLease is nil once the query is finished.
 	releaseLease func()
 }
@@ -60,6 +62,7 @@ const maxCheapBytes = 128 << 20
 func AddCost(ctx context.Context, byteCount int64) {
 	updateQuery(ctx, func(query *runningQuery) {
 		if query.costBytes += byteCount; query.costBytes > maxCheapBytes {
+			query.controller.recentScans.addSignature(query.signature)
 			query.raiseClass(classScan)
 		}
 	})

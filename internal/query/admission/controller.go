@@ -31,9 +31,10 @@ const (
 // Controller admits the queries that one node receives, and holds the windows of the tenants that the node owns. It is safe
 // for concurrent use.
 type Controller struct {
-	id         uint64
-	windows    windowTable
-	sendUpdate func(context.Context, leaseUpdate) error
+	id          uint64
+	windows     windowTable
+	recentScans signatureTable
+	sendUpdate  func(context.Context, leaseUpdate) error
 
 	mutex        sync.Mutex
 	refusalTimes map[windowKey]time.Time

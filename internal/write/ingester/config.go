@@ -45,6 +45,8 @@ type Config struct {
 	CheckNodeFault func() error
 	// PackStorage is required by Policy.PackAge.
 	PackStorage PackStorage
+	// Scheduler is as in quorum.Server.
+	Scheduler *sched.Scheduler
 	// IsBusy is as in replica.Config.
 	IsBusy func() bool
 

@@ -19,7 +19,7 @@ const maxFetchBytes = 4 << 20
 func (i *Ingester) registerHandlers() {
 	server := i.config.Server
 	i.quorumServer = quorum.Server{
-		NodeID: i.config.NodeID, Rings: i.config.Rings, FindReplica: i.findReplica, CheckRecord: i.checkRecord,
+		NodeID: i.config.NodeID, Rings: i.config.Rings, FindReplica: i.findReplica, CheckRecord: i.checkRecord, Scheduler: i.config.Scheduler,
 	}
 	server.HandleAsync(transport.MethodAppend, i.quorumServer.HandleAppend)
 	server.HandleAsync(transport.MethodAppendExcess, i.handleAppendExcess)
