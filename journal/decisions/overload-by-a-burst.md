@@ -78,3 +78,10 @@ What failed on the way:
 - **A wait of 0.75 s for excess pushes on saturated nodes.** With it, refusals had a p99 of 0.2 to 0.6 s. It was dropped because it would also refuse in a catch-up.
 
 The tenant used level 0 in all overloads, and rounds mostly had under a fifth of the slots, even beside idle time and a backlog of 700 MiB. That bounds the goodput.
+
+## With the weight of pushes within baselines
+
+One run of `overload-1.5x` had the switch on, three nodes of 0.35 cores, `--rate 15000` and a burst of 90 s, after the changes for
+[a saturated node](pushes-on-a-saturated-node.md). Each 30 s had 21,400, 19,100 and 19,500 lines/s, and 7.1, 7.3 and 7.9 searches/s of 8: both 89% at worst.
+Refusals and the recovery met their limits. Other tenants did not: their pushes took 320 ms at p99, and their searches 1.0 s. The burst's searches
+twice rose to 15 s. There was no run without the switch, and `long-burst` was not repeated, so it stays off.

@@ -59,6 +59,6 @@ An independent test found these, and each now has a test.
 ## Costs and limits
 
 An idle node samples itself ten times a second, and probes four peers twice a second. Saturation counts only work in slots: a node with 10% was
-fully occupied by its replicas at a saturation of 0.01. A slow path to the bucket or to clients is not probed. A busy node keeps its pushes,
-since moving them would move the tenant's rate leases too. The hedge delay of tasks is twice the mean latency plus six deviations, as for other calls,
+fully occupied by its replicas at a saturation of 0.01. A slow path to the bucket or to clients is not probed. A saturated node
+[forwards pushes](pushes-on-a-saturated-node.md). The hedge delay of tasks is twice the mean latency plus six deviations, as for other calls,
 rather than an exact percentile; its gain was not measured by itself.

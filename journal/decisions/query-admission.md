@@ -24,3 +24,7 @@ gets 429 sooner. The first 64 queries of a backlog still wait, up to 35 s in tha
 
 **Further costs**, from an independent review (a model). A sudden overload can cancel a running heavy query. Queries that wait for
 a fault to end count like slow ones, so a client that keeps adding queries then gets 429. [A pause made searches late](../bugs/queries/pause-made-searches-late.md).
+
+**Listings.** A scan was refused only after its listing, and listings held no CPU slot. In an overload of nine machines they took 15% of one node's
+CPU time, while most attempts got 429. They now run in slots of their tenant, and a coordinator that has seen a refusal treats a repeated query as a
+scan at once. `TestListingWaitsForACPUSlot` and `TestRepeatedScanIsRefusedBeforeItsListing` cover both. The gain was not measured.
