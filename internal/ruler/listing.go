@@ -21,6 +21,8 @@ const (
 	listingPollInterval = 20 * time.Second
 	maxListingAge       = 30 * time.Second
 	listingCallTimeout  = time.Minute
+	// minReloadInterval spaces the reads that a listing causes. Thousands at once would delay pushes and searches by seconds.
+	minReloadInterval = 20 * time.Millisecond
 	// stampResolutionSeconds bounds the time between two writes of one object that get the same time of modification.
 	stampResolutionSeconds = 5
 )
@@ -123,9 +125,9 @@ func (r *Ruler) followListing(ctx context.Context) {
 			continue
 		}
 		for _, tenant := range recentTenants {
-			r.noteChange(tenant)
+			r.noteListedChange(ctx, tenant)
 		}
-		recentTenants, known = r.noteDifferences(known, current), current
+		recentTenants, known = r.noteDifferences(ctx, known, current), current
 		if !r.hasListing.Swap(true) {
 			r.assignmentSignal.Notify()
 		}
@@ -134,14 +136,21 @@ func (r *Ruler) followListing(ctx context.Context) {
 	}
 }
 
+func (r *Ruler) noteListedChange(ctx context.Context, tenant string) {
+	r.noteChange(tenant)
+	if (*r.runners.Load())[tenant] != nil {
+		wait.Sleep(ctx, minReloadInterval)
+	}
+}
+
 // noteDifferences returns the changed tenants whose stamp is within stampResolutionSeconds of the latest one.
-func (r *Ruler) noteDifferences(previous, current listing) (recentTenants []string) {
+func (r *Ruler) noteDifferences(ctx context.Context, previous, current listing) (recentTenants []string) {
 	if previous.Digest == current.Digest {
 		return nil
 	}
 	for tenant := range previous.Stamps {
 		if _, isListed := current.Stamps[tenant]; !isListed {
-			r.noteChange(tenant)
+			r.noteListedChange(ctx, tenant)
 		}
 	}
 	var latestSeconds int64
@@ -150,7 +159,7 @@ func (r *Ruler) noteDifferences(previous, current listing) (recentTenants []stri
 	}
 	for tenant, listed := range current.Stamps {
 		if listed != previous.Stamps[tenant] {
-			r.noteChange(tenant)
+			r.noteListedChange(ctx, tenant)
 			if latestSeconds-listed.ModifiedSeconds <= stampResolutionSeconds {
 				recentTenants = append(recentTenants, tenant)
 			}

@@ -102,6 +102,21 @@ func TestUnannouncedChangesApplyWithinAMinuteAndUnchangedRulesAreNotRead(t *test
 	})
 }
 
+func TestReadsAfterAListingAreSpaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newCountingBucket().newRuler("node-0", emptyRingProvider{})
+		runners := map[string]*tenantRunner{"a": newTenantRunner(r, "a"), "b": newTenantRunner(r, "b")}
+		r.runners.Store(&runners)
+		current := listing{Digest: 1, Stamps: map[string]stamp{"a": {Size: 1}, "b": {Size: 1}, "unassigned": {Size: 1}}}
+		defer startTask(t.Context(), func(ctx context.Context) { r.noteDifferences(ctx, listing{}, current) })()
+		for index := range len(runners) {
+			synctest.Wait()
+			require.Equal(t, index+1, len(runners["a"].reloadSignal)+len(runners["b"].reloadSignal))
+			time.Sleep(minReloadInterval)
+		}
+	})
+}
+
 func TestNodesShareOneListingUntilItsNodeFails(t *testing.T) {
 	store := newCountingBucket()
 	server, _ := transporttest.Start(t, "node-0")

@@ -5,7 +5,7 @@ A node's failure must neither drop an alert nor reset its `for`, with 1,000 node
 | Question | Rejected | Chosen |
 | --- | --- | --- |
 | Evaluation | Prometheus's `rules` package. Its templates have no bound on work, and it restores `for` from a time series database | A state machine of 35 lines, and the bounded templates of `line_format` |
-| Finding rules | Each node lists the bucket: 30 pages for each node and poll | One index of tenants. A node adds all its waiting tenants in one write, and rebuilds a damaged index from a listing |
+| Finding rules | Each node lists the bucket: 30 pages for each node and poll | At first an index of tenants, and now [one shared listing](#finding-changes) |
 | Who evaluates | A lease for each tenant: 30,000 PUTs for each renewal | Three candidates in different zones, each of which calls the earlier ones. Two evaluators are harmless, since both use the same timestamps |
 | Writing state | A PUT for each evaluation | A PUT when a state changes, without a version marker: a lost state must not stop an alert |
 | Reading state | A conditional GET before each evaluation, as in 3a9f2a9: 500 GETs a second for 30,000 groups | A GET only if this node has not completed the previous evaluation |
@@ -45,3 +45,16 @@ Single runs of `ringlog-bench --workload small --nodes 6 --rate 3000 --duration 
 The second run missed one target: histograms had a p99 of 332 ms instead of 300. Two costs remain. Each change of the index decodes all of it, which was
 a fifth of a node's profile during the creation. And the run made 1,009 GETs a second, which matches the poll of each tenant's document and marker once a minute. A sharded
 index with each tenant's version would remove both.
+
+## Finding changes
+
+| Option | Result |
+| --- | --- |
+| A sharded index with each tenant's version | Not built. Index and document cannot change atomically, so a writer's crash between them needs a protocol, and each edit needs more PUTs. |
+| No index: one node lists the documents with their times and sizes, and the others poll it | Chosen. The listing cannot disagree with the documents, and costs 30 requests for 30,000 tenants. |
+
+Single runs with 30,000 rules, 6 nodes and all processes on 4 shared cores. With the index, at a tenth of the line rate, there were 1,023 GETs a second, and
+creation took 133 s and 317 CPU-seconds. With the listing, at the full rate, there were 70 to 150, and creation took 90 s and 235 CPU-seconds.
+
+That run also showed a mistake. The first listing after the creation made the nodes read about 13,000 documents at once, which stalled searches for 5 s.
+Each node now reads at most 50 a second for a listing. The cores were saturated too, and the run missed the targets outside that stall.
