@@ -25,14 +25,18 @@ ringlog-bench --workload test-scale --tenants 8 --streams 1500000 --rate 42000 -
   --verify-each-stage=false --verify-lines 20000 --check-targets=false --serve-arg=--deletion-delay=10s
 ```
 
-| One value for each run | Before | 1d39782d |
+| Three alternating runs | Before | 1d39782d |
 | --- | --- | --- |
-| Failed offers | 399 | 6 |
-| Level-0 copies of a line | 0.76 | 0.08 |
-| Bucket bytes a line, written | 704 | 292 |
-| Bucket bytes a line, read | 2,141 | 257 |
-| µs a line, nodes only, with searches | 92 | 69 |
-| Failed incident searches, of 609 | 311 | 1 |
+| Failed offers | 399, 263, 386 | 6, 5, 4 |
+| Level-0 copies of a line | 0.76, 0.67, 0.62 | 0.08, 0.17, 0.27 |
+| Bucket bytes a line, written | 704, 664, 606 | 292, 364, 417 |
+| Bucket bytes a line, read | 2,141, 2,110, 2,266 | 257, 613, 887 |
+| Bytes a line between zones | 1,281, 1,280, 1,292 | **1,325, 1,424, 1,412** |
+| µs a line, nodes only, with searches | 92, 86, 83 | 69, 84, 82 |
+| Failed incident searches, of about 607 | 311, 95, 57 | 1, **164, 116** |
+
+**Searches were worse in two of the three pairs.** The probable cause is that an overloaded tenant now keeps more records, which cost more to search than
+sections. A shorter `maxRecordWait` would trade bucket traffic for that, but was not tried. The earlier hedge probably explains the bytes between zones.
 
 The machine's load matters as much. Earlier, with a retry timeout of 60 s, a70f1444 failed 151 offers but no search at a load average of 11.
 A draft without the last change failed 2 offers but **226 searches** at one above 60, with 0.46 level-0 copies.
