@@ -35,7 +35,8 @@ The minute with the cut opened 14,200 connections for appends, against about 850
 
 ## What remains
 
-- Push p99 was again about 800 ms in one window after the heal. Only 19 pushes were hedged in it, and few connections were new. The cause is unknown.
+- Push p99 was again about 800 ms in one window after the heal. Only the first generator saw that: its quiet tenants had 1,307 ms, and those of the others 88 and 76.
+  Its inbound traffic nearly doubled then, so the cause is probably on its machine.
 - In the other windows, the bursting tenant's push p99 was 90 to 233 ms, against at most 177 in the first run. That may be the relay's cost, or the machines'.
 - Listings open most connections: any node coordinates any tenant's search. Forwarding a search to a node of its shard would bound them.
 - A node of a small tenant's shard that is not in its first partition appends over new connections.
