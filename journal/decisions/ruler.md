@@ -58,3 +58,7 @@ creation took 133 s and 317 CPU-seconds. With the listing, at the full rate, the
 
 That run also showed a mistake. The first listing after the creation made the nodes read about 13,000 documents at once, which stalled searches for 5 s.
 Each node now reads at most 50 a second for a listing. The cores were saturated too, and the run missed the targets outside that stall.
+
+In one run with that limit, creation took 60 s, and the repeated reads of the new documents then lasted for the whole load of 120 s, at about 600 GETs a second. No evaluation
+failed, but the targets were missed again: p99 was 592 ms for pushes and 5.2 s for histograms. The servers took over 3 of the 4 cores, beside the generator.
+A run with enough cores, and one without rules for comparison, remain to be done.

@@ -50,3 +50,5 @@ A rebuild starts the counter at 0, which dropped all bytes between two samples.
 | Copy the counter to the version marker | Not built. It changes a released format, and the rebuilt manifest also lists replaced objects, whose removal would lower the counter. |
 | Count the growth of all stored lines | Not built. With a steady retention it is 0. |
 | Count the growth of the distinct lines of today and yesterday | Chosen. It is exact unless lines are backdated further, expire or are deleted meanwhile, or were undecided. |
+
+A local journal of scanned and refused bytes was not built. It needs another format, and helps only if the node returns with its disk.
