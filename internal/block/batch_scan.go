@@ -90,7 +90,7 @@ func (s *Scanner) ScanBlocks(refs []Ref, fetch FetchFunc, visit func(*Rows) erro
 	s.prefilter.prepare(&s.options)
 	prediction := framePrediction{frames: s.visitFrames}
 	for start := 0; start < len(refs); {
-		if s.excludeBySketch(refs[start]) {
+		if s.excludeByCaches(&source.blocks[start]) {
 			start++
 			if err := s.checkpoints.AddWork(sketchWork); err != nil {
 				return err

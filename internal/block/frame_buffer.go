@@ -26,6 +26,8 @@ type bufferedBlock struct {
 	frameIndexes [frameKindCount]int32
 	// cachedLines, if not nil, replaces frameLines.
 	cachedLines []byte
+	// cachedMatches, if not empty, holds the rows that pass the line filter.
+	cachedMatches Bitmap
 	// local is the frames that are not fetched into the buffer. See localFrames.
 	local frameSet
 }

@@ -30,6 +30,8 @@ type prefilter struct {
 	lineRequirement   textsearch.Requirement
 	valueRequirements []textsearch.Requirement
 	prediction        framePrediction
+	// requirementKey is that of lineRequirement, or empty if the scan caches no matches.
+	requirementKey string
 
 	// results has an element for each block of the last call of selectCandidates. matches is their memory.
 	results             []prefilterResult
@@ -52,7 +54,11 @@ func (p *prefilter) prepare(options *ScanOptions) {
 	}
 	p.isPrepared = true
 	p.lineRequirement = options.getRequirement()
-	p.prediction = framePrediction{}
+	p.prediction, p.requirementKey = framePrediction{}, ""
+	// After a filter of metadata, only the remaining rows are searched.
+	if options.Bitmaps != nil && len(options.MetadataEquals) == 0 {
+		p.requirementKey = p.lineRequirement.FormatKey()
+	}
 	if len(p.lineRequirement) > 0 {
 		p.prediction.frames = frameSet(shred.PredictSections(p.lineRequirement)) << firstLineFrame
 	}
@@ -92,8 +98,10 @@ func (s *Scanner) selectCandidates(source *batchSource, indexes []int) ([]int, e
 	p.results = frame.ResizeZeroed(p.results, len(indexes))
 	p.matches = p.matches[:0]
 	p.pending = p.pending[:0]
-	for _, index := range indexes {
-		if p.appliesTo(source.getInfo(index)) {
+	for position, index := range indexes {
+		if s.excludeByCaches(&source.blocks[index]) {
+			p.results[position].isExcluded = true
+		} else if p.appliesTo(source.getInfo(index)) {
 			p.pending = append(p.pending, index)
 		}
 	}
@@ -185,11 +193,18 @@ func (s *Scanner) countExcludedBlock(info *Info) {
 
 // prefilterLines clears s.keep for the rows that fail the line filter, and reports whether a row remains.
 func (s *Scanner) prefilterLines(block *Rows) (bool, error) {
+	if s.loadCachedMatches(block) {
+		return true, nil
+	}
 	reader, err := s.lineReader.open(block, firstLineFrame, 1)
 	if err != nil {
 		return false, err
 	}
-	return s.filterColumn(reader.GetColumn(0), s.prefilter.lineRequirement)
+	hasMatch, err := s.filterColumn(reader.GetColumn(0), s.prefilter.lineRequirement)
+	if err == nil {
+		s.cacheMatches(block)
+	}
+	return hasMatch, err
 }
 
 // prefilterParsedLabel reports whether a row of block may have ScanOptions.ParsedLabel.

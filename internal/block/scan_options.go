@@ -50,9 +50,12 @@ type ScanOptions struct {
 	Checkpoint func() error
 	// FindLocal, if not nil, lets Scanner.ScanBlocks read one field by page, in under a tenth of a block's bytes.
 	FindLocal FindLocalFunc
-	// LineCache and Sketches, if not nil, serve Scanner.ScanBlocks.
+	// Bitmaps, LineCache and Sketches, if not nil, serve Scanner.ScanBlocks.
+	Bitmaps   BitmapCache
 	Sketches  SketchCache
 	LineCache LineCache
+	// UsesCachedMatches takes the results of LineFilter from Bitmaps. Any other scan only adds its results.
+	UsesCachedMatches bool
 	// MaxKeyBytes, if positive, is the limit on Iterator.GetKeyBytes in a Merge of more than MinMergeSources sources.
 	MaxKeyBytes int64
 	// OnDuplicate, if not nil, is called with each copy that Merge drops.

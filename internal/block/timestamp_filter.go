@@ -43,6 +43,57 @@ func (t *TimestampSet) Contains(timestamp int64) bool {
 	return isFound
 }
 
+func (t *TimestampSet) overlaps(timeRange model.TimeRange) bool {
+	index, _ := slices.BinarySearch(t.sorted, timeRange.Min)
+	return index < len(t.sorted) && t.sorted[index] <= timeRange.Max
+}
+
+// timeSlotBits divides the time range of a block into up to 1<<timeSlotBits slots.
+const timeSlotBits = 9
+
+// getTimeSlotShift returns the binary logarithm of the duration of a slot.
+func getTimeSlotShift(bounds model.TimeRange) int {
+	return max(bits.Len64(uint64(bounds.Max-bounds.Min))-timeSlotBits, 0)
+}
+
+// cacheTimeSlots caches the slots that have a timestamp of r.
+func (s *Scanner) cacheTimeSlots(r *Rows) {
+	block := r.getBitmapBlock()
+	if block == nil {
+		return
+	}
+	if _, isCached := s.options.Bitmaps.Get(block.getBitmapKey("")); isCached {
+		return
+	}
+	bounds, slots := r.info.TimeRange, newBitmap(1<<timeSlotBits)
+	shift := getTimeSlotShift(bounds)
+	for _, timestamp := range r.Timestamps {
+		if !bounds.Contains(timestamp) {
+			return
+		}
+		slots.addIndex(int(uint64(timestamp-bounds.Min) >> shift))
+	}
+	s.setBitmap(block.Ref, "", slots)
+}
+
+// excludeByTimeSlots reports whether the cached slots of ref show that the options select none of its timestamps.
+func (s *Scanner) excludeByTimeSlots(ref Ref) bool {
+	timeRange, required, bounds := s.options.TimeRange, s.options.Timestamps, ref.Info.TimeRange
+	if s.options.Bitmaps == nil || required == nil && timeRange.ContainsRange(bounds) {
+		return false
+	}
+	slots, isCached := s.options.Bitmaps.Get(ref.getBitmapKey(""))
+	shift := getTimeSlotShift(bounds)
+	for slot := range slots.listIndexes() {
+		start := bounds.Min + int64(slot)<<shift
+		selected := timeRange.Intersect(model.TimeRange{Min: start, Max: start + int64(min(1<<shift-1, uint64(bounds.Max-start)))})
+		if !selected.IsEmpty() && (required == nil || required.overlaps(selected)) {
+			return false
+		}
+	}
+	return isCached
+}
+
 // NarrowTimeRange restricts the following blocks to timeRange. A visitor may call it.
 func (s *Scanner) NarrowTimeRange(timeRange model.TimeRange) {
 	s.options.TimeRange = s.options.TimeRange.Intersect(timeRange)
@@ -70,6 +121,7 @@ func (s *Scanner) mayHaveSelectedTimestamp(r *Rows) (bool, error) {
 	if err := r.decodeParts(PartTimestamps); err != nil {
 		return false, err
 	}
+	s.cacheTimeSlots(r)
 	return slices.ContainsFunc(r.Timestamps, func(timestamp int64) bool {
 		return timeRange.Contains(timestamp) && (required == nil || required.Contains(timestamp))
 	}), nil

@@ -193,7 +193,9 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 	if p.IsLost() {
 		l.PublishedThrough = math.MaxInt64 // The lost replicas may have published anything.
 	}
-	var recordIDs, coveredIDs, objectIDs model.IDSet
+	var recordIDs, coveredIDs model.IDSet
+	// The IDs of objects are not consecutive, so adding each to an IDSet would take quadratic time.
+	hasObject := map[model.ID]bool{}
 	for _, response := range responses {
 		held := &response.Listing
 		l.PublishedThrough = max(l.PublishedThrough, held.PublishedThrough)
@@ -201,8 +203,8 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 		recordIDs = recordIDs.Union(response.RecordIDs)
 		coveredIDs = coveredIDs.Union(held.Covered)
 		for _, object := range held.Objects {
-			if !objectIDs.Contains(object.ID) {
-				objectIDs.Add(object.ID)
+			if !hasObject[object.ID] {
+				hasObject[object.ID] = true
 				l.Objects = append(l.Objects, ListedObject{p.ID, object.ID, object.Section, findFlusher(p, responses, object.ID), held.Covered})
 			}
 		}

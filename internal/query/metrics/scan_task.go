@@ -90,7 +90,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 		}
 		s.partial = nil
 	}
-	options.Checkpoint = checkpoint
+	options.Checkpoint, options.UsesCachedMatches = checkpoint, leaf != nil && !parameters.Leaf.SkipsCachedResults
 	if parameters.Step != stepAggregateOthers {
 		options.SkipIdentity = false
 	}

@@ -53,6 +53,7 @@ type Worker struct {
 	indexes  *memory.Cache[indexKey, *block.Index]
 	lines    transientCache[frameKey, []byte]
 	sketches sketchCache
+	bitmaps  *memory.Cache[block.BitmapKey, block.Bitmap]
 	records  transientCache[recordKey, *block.SharedRecord]
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
@@ -66,6 +67,7 @@ func New(config Config) *Worker {
 	return &Worker{
 		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          newTransientCache[frameKey, []byte](config.Memory),
+		bitmaps:        memory.NewCache[block.BitmapKey, block.Bitmap](config.Memory),
 		sketches:       sketchCache{memory.NewCache[block.SketchKey, *sketchEntry](config.Memory)},
 		records:        newTransientCache[recordKey, *block.SharedRecord](config.Memory),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
