@@ -10,10 +10,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Inputs at the agents' defaults](decisions/agent-inputs.md)
 - [A backup has an inventory](decisions/backup-with-an-inventory.md)
 - [The workload generator and the history checker](decisions/benchmark-checker.md)
+- [Probes by service, and bitmaps of blocks](decisions/block-bitmaps-and-service-probes.md)
 - [Which codec compresses records and objects](decisions/block-codecs.md)
 - [Version 2 of blocks and objects](decisions/block-format-2.md)
 - [Block layout and the merge](decisions/block-layout-and-merge.md)
 - [Sketches of blocks, and less work on unpublished data](decisions/block-sketches.md)
+- [Bounded connections in a large cluster](decisions/bounded-connections.md)
 - [The bucket is the only root of trust](decisions/bucket-is-the-root-of-trust.md)
 - [Telling a copy of the bucket from the bucket](decisions/bucket-location.md)
 - [Bursts and isolation on one-core machines](decisions/burst-isolation.md)
@@ -56,6 +58,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Reaching the object store, and simulating it](decisions/object-store-access.md)
 - [Onboarding, query control and the audit log](decisions/onboarding.md)
 - [A node with a one-way block was never replaced](decisions/one-way-blocks.md)
+- [A late settings change must not undo a later one](decisions/order-of-settings-changes.md)
 - [Long outages, full disks and ring changes, with real processes](decisions/outages-and-ring-changes.md)
 - [One overflow pool](decisions/overflow-pool.md)
 - [Overload by one tenant's burst](decisions/overload-by-a-burst.md)
@@ -68,6 +71,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Batching small pushes](decisions/push-batching.md)
 - [Push decoding](decisions/push-decoding.md)
 - [The costs of a push outside batching](decisions/push-fixed-costs.md)
+- [Pushes on a saturated node](decisions/pushes-on-a-saturated-node.md)
 - [In a large cluster, excess searches timed out instead of getting 429](decisions/query-admission.md)
 - [Query planning](decisions/query-planning.md)
 - [Query scheduling](decisions/query-scheduling.md)
@@ -79,6 +83,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Rolling upgrades by one cluster version](decisions/rolling-upgrades.md)
 - [Hourly totals in roll-ups](decisions/rollup-totals.md)
 - [Rounds read records from the replicas](decisions/rounds-of-records.md)
+- [Rounds under overload](decisions/rounds-under-overload.md)
 - [Publishing large tenants in rounds](decisions/rounds.md)
 - [Identity of RPC peers](decisions/rpc-identity.md)
 - [The ruler](decisions/ruler.md)
@@ -127,11 +132,13 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Independent promise check](measurements/promise-check.md)
 - [A random mix of heavy loads ended nodes of 256 MiB](measurements/random-mix-of-loads.md)
 - [The release `5dcd682` against `9e84515`](measurements/release-comparison.md)
+- [A restart with 20 GB of WAL, 3 million streams, and killed backups](measurements/restart-streams-and-backups.md)
 - [Queries on a saturated object store](measurements/saturated-object-store.md)
 - [Measurements on many machines](measurements/scaling-measurements.md)
 - [Scaling runs](measurements/scaling.md)
 - [One large scan as workers are added](measurements/scan-scaling.md)
 - [The cost of searches over stored data](measurements/search-cost.md)
+- [Review of structure and style](measurements/style-review.md)
 - [A zone's heal with up to 300 nodes on one machine](measurements/zone-heal-on-one-machine.md)
 
 ## bugs/access

@@ -39,3 +39,15 @@ The latencies are through the nodes without a fault. A window of 30 s has only a
 ## Run 2: 436a1af6
 
 **Question.** Do relays bound the connections, and do pushes and searches now keep their targets through a zone's cut and heal? The cost of a first packet to an idle peer exists only there.
+
+One node of the burst's shard was paused at second 170, and none was killed on purpose. The cut lasted from second 335 to 375. The lines of all 9,000 tenants were counted exactly,
+28,781 answers were right, and no push was refused. A heavy query failed after its retries.
+
+| Through the nodes without a fault | p99 of the run | Worst window |
+| --- | --- | --- |
+| Push, by group of tenants | 145 to 173 ms | **781 to 933 ms**, in seconds 390 to 420, on only one of the three generators |
+| Common text | 781 ms | Maximum **1.6 s** |
+| Histogram | **1,010 ms** | Maximum **2.2 s**, at the heal |
+| Quiet tenants' searches | 515 ms | p50 67 ms; a replacement no longer changes it |
+
+The run on 1,000 machines was not made, because this step still misses targets.

@@ -82,6 +82,28 @@ Whether a cluster without them would have survived run 2 is not known.
 **Question.** No run has shown rounds of records for ten minutes on healthy machines. Do they keep up there, through the faults, and where does a push wait
 on a node that is a third idle? Execution traces are taken in addition.
 
-## Run 5
+There were twelve stores. The machines lacked AVX-512, and the host took up to 33% of single nodes at times. The run **collapsed after the kill**. Only generator 0 wrote a report,
+and its final count timed out. Push p99 was 2.2 to 4.8 s in minutes 1 to 7 (1.7 s once for the later burst's tenant). From minute 8, 8,106 of its pushes and nearly all incident searches failed.
+
+- **The links were full**, at 300 to 400 MB/s. To publish 149 MB/s, the nodes read 1,242 MB/s from the bucket and wrote 423. The reads rose when the resends began.
+- 15 offers failed each second, and over 80% of the lines went through level 0.
+- In the traces, pushes waited up to 3 s for a CPU slot, and writes of the WAL took up to 190 ms.
+- `minlz.Encode` took 19.5% of the CPU time, since the faster encoder needs AVX-512. System calls took 12%.
+
+## Run 5: a69511e3 with the changes of 1d39782d and 956cbedd
 
 **Question.** Do the priority of pushes, rounds that keep their work, and one verification for many resends prevent that collapse?
+
+No. These machines had AVX-512, but the host often took 10 to 35% of several nodes. **No report exists**: the machines were released a minute into the final counts,
+so no answer of this run is known to be checked. The figures are from the nodes' metrics.
+
+| Seconds | 0 to 300 | 300 to 390: half a CPU | 450 to 570: also a killed node |
+| --- | --- | --- | --- |
+| Accepted and published lines/s | 538,000; 434,000 | 551,000; 456,000 | 471,000; 262,000 |
+| Mean time of an accepted push | 196 ms | 174 ms | 1,400 ms |
+| Pushes a second with 429; 503 | 13; 16 | 3; 5 | 3,194; 1,151 |
+| Searches a second with 429 | 0 | 0 | 50 |
+| Cores; CPU slots of searches | 33; 4.9 | 34; 8.8 | 38; 16.0 |
+
+In seconds 180 to 300, bucket reads were 493 MB/s, and 0.1 offers failed each second. **Searches are the next bottleneck**: they took 46% of the busy slots after the kill,
+while publishing fell behind, which makes them dearer still. The production load was not tried, because this step fails.

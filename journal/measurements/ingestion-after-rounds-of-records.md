@@ -19,3 +19,8 @@ ringlog-bench --workload small --tenants 1000 --nodes 6 --rate 30000 --duration 
 
 Only `bulk` takes the path without level 0. `mixed` gains nothing although its decoder and codec are faster, so something else has become dearer.
 That was not profiled. Bucket requests for each small tenant are the first suspect.
+
+## A regression of `varied-bulk`
+
+Commit adb0bd37 has 84,400 lines per CPU-second, against 94,000 above. Three later pairs of 935cc03 and a newer commit, run side by side, gave 111,049 and 101,989,
+112,423 and 103,573, and on an overloaded machine 82,816 and 84,317. The cause is unknown.

@@ -40,3 +40,4 @@ after a random, growing time, and repeated until it finished.
 - **SeaweedFS 4.18.** Three backups finished. After 12 killed runs of `prune --keep 2`, the next one refused: an object of backup 2 was not in
   the listing. The data was not kept, so it is unknown whether the object was lost or only unlisted. A guess that SeaweedFS omits keys from a listing beside
   deletions was not confirmed: 41 listings during and after 6,750 deletions were complete.
+  The store's log shows no DELETE of that object. A second run passed, with 54 kills.
