@@ -52,6 +52,8 @@ type builder struct {
 	problem string
 	// truncated holds the truncated parts of the entry under construction.
 	truncated truncatedParts
+	// hasTruncatedEntry is set once an entry of the push is truncated.
+	hasTruncatedEntry bool
 
 	stream           currentStream
 	streams          []streamObject

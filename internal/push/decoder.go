@@ -77,6 +77,22 @@ func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch,
 	if err != nil {
 		return Batch{}, err
 	}
+	contentHash, err := d.decodeMessage(request, message, limits)
+	if err != nil {
+		return Batch{}, err
+	}
+	batch := d.batch
+	batch.Runs = d.buildRuns(request, contentHash)
+	if d.firstCause != "" {
+		batch.Rejection.Message = fmt.Sprintf("%d entries rejected, %d accepted; first cause: %s",
+			batch.Rejection.EntryCount, batch.EntryCount, d.firstCause)
+	}
+	return batch, nil
+}
+
+// decodeWithLimits replaces the state of the builder with the entries of message.
+func (d *Decoder) decodeWithLimits(request *Request, message []byte, limits Limits) error {
+	d.reset(request, limits, d.sizeLimit)
 	switch request.Format {
 	case LokiProtobuf:
 		d.decodeLokiProtobuf(message)
@@ -95,18 +111,9 @@ func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch,
 	case SplunkRaw:
 		d.decodeSplunkRaw(request, message)
 	default:
-		return Batch{}, status.Errorf(status.Unimplemented, "unknown push format %d", request.Format)
+		return status.Errorf(status.Unimplemented, "unknown push format %d", request.Format)
 	}
-	if d.err != nil {
-		return Batch{}, d.err
-	}
-	batch := d.batch
-	batch.Runs = d.buildRuns(request)
-	if d.firstCause != "" {
-		batch.Rejection.Message = fmt.Sprintf("%d entries rejected, %d accepted; first cause: %s",
-			batch.Rejection.EntryCount, batch.EntryCount, d.firstCause)
-	}
-	return batch, nil
+	return d.err
 }
 
 var errNoStreams = status.Errorf(status.InvalidArgument, `the push has no streams; expected a non-empty "streams" list`)

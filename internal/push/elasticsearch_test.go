@@ -73,7 +73,7 @@ func TestI1DocumentIDsSurviveRebatching(t *testing.T) {
 }
 
 func TestI1DocumentWithAnIDRequiresATimestamp(t *testing.T) {
-	for _, document := range []string{`{"log":"a"}`, `{"@timestamp":null}`, `{"@timestamp":0}`, `{"time":0.25}`} {
+	for _, document := range []string{`{"log":"a"}`, `{"@timestamp":null}`, `{"time":0.25}`} {
 		entries, rejection, err := decodeEntries(newEventRequest(t, ElasticsearchBulk, "",
 			`{"index":{"_id":"a"}}`, document, `{"index":{"_id":"b"}}`, testDocument))
 		checkEqual(t, nil, err)

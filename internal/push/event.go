@@ -47,7 +47,7 @@ type eventField struct {
 	path string
 	// labelIndex is the index in eventLabels. A time field has none.
 	labelIndex int
-	// value is that of the current event.
+	// value is that of the current event. It is nil if the field is absent or null.
 	value []byte
 }
 
@@ -192,13 +192,16 @@ func (e *eventDecoder) collectMember(prefix, key string) {
 	first := s.peek()
 	start := s.offset
 	var value []byte
+	// The first field must be a time, so selectTimestamp needs its value of any type.
+	isInvalidTime := (first == '{' || first == '[') && e.fields[0].path == prefix+key
+members:
 	for index := range e.fields {
 		field := &e.fields[index]
 		switch path := field.path; {
 		case len(path) < pathBytes || path[len(prefix)] != key[0] || path[len(prefix):pathBytes] != key || path[:len(prefix)] != prefix:
 		case len(path) > pathBytes && path[pathBytes] == '.' && first == '{':
 			e.collectFields(path[:pathBytes+1])
-			return
+			break members
 		case len(path) == pathBytes && first != '{' && first != '[':
 			if s.offset == start {
 				value = s.readText()
@@ -208,6 +211,9 @@ func (e *eventDecoder) collectMember(prefix, key string) {
 	}
 	if s.offset == start {
 		s.skipValue(1)
+	}
+	if isInvalidTime {
+		e.fields[0].value = s.data[start:s.offset]
 	}
 }
 

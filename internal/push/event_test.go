@@ -45,11 +45,15 @@ func TestEventTimes(t *testing.T) {
 			"1799999940", "1799999940000", "1799999940000000", "1799999940000000000", "1799999940.", "1.79999994E9", "0.0179999994e+11",
 			"2027-01-15T07:59:00Z", "2027-01-15 07:59:00", "2027-01-15t07:59z", "2027-01-15T09:59:00+0200", "2027-01-15 02:59:00 -05",
 			"2027-01-15 07:59:00 UTC", "2027-01-15 07:59:00 GMT", "2027-01-15T07:59Z[UTC]", "2027-01-15 04:59:00 -0300 -03",
+			"20270115T075900Z", "20270115T0759", "20270115T095900+0200", "20270115T07:59:00Z", "2027-01-15T075900Z", "20270115 025900-05",
+			"2027-015T07:59:00Z", "2027015T075900Z", "2027-W02-5T07:59Z", "2027W025T0759Z", "20270115T075860Z", "2027-01-14T24:00-07:59",
+			"2027-01-15T07.5-00:29",
 		},
 		eventTime + 123_456_000: {
 			"1799999940.123456", "1799999940123.456", "1799999940123456", "1799999940.1234560000001", "2027-01-15T07:59:00.123456Z",
 			"2027-01-15 07:59:00,123456", "2027-01-15T13:29:00.123456+05:30", "2027-01-15 07:59:00.123456 +0000 UTC",
 			"2027-01-15 08:59:00.123456 +0100 CET m=+12.000000001", "2027-01-15T04:59:00.123456000-03:00[America/Argentina/Buenos_Aires]",
+			"20270115T075900.123456Z", "20270115T075900,1234560009Z", "2027-01-15T07:59.0020576Z",
 		},
 		testTime - int64(8*time.Hour): {"2027-01-15"},
 		math.MaxInt64:                 {"99999999999", "1e100", "99999999999999999999999", "9999-01-01T00:00:00Z"},
@@ -64,10 +68,34 @@ func TestEventTimes(t *testing.T) {
 	for _, text := range []string{
 		"", ".", "e9", "1e", "-1", "1.2.3", "NaN", "true", "2027-13-01", "2027-01-15T", "2027-01-15T07:59:00 CET",
 		"2027-01-15T07:59:00[Europe/Zurich]", "2027-01-15 07:59:00 NZDT", "2027-01-15 07:59:00 +05 30",
+		"20271315T075900Z", "20270115T076000Z", "20270115T240001Z", "20270115T07590Z", "2027-366T00Z", "2027-W53-1T00Z", "20270115T075900 CET",
 	} {
 		if actual, isValid := parseEventTime(text); isValid || actual != 0 {
 			t.Errorf("%q: expected an invalid time, actual %d", text, actual)
 		}
+	}
+}
+
+func TestUnreadableTimeRejectsTheEvent(t *testing.T) {
+	for _, value := range []string{`{"seconds":1799999940}`, `["2027-01-15T07:59:00Z"]`, `{}`, `""`, `0`, `1e-100`, `"1970-01-01T00:00:00Z"`} {
+		for _, request := range []*Request{
+			newEventRequest(t, JSONLines, "", `{"@timestamp":`+value+`}`),
+			newEventRequest(t, JSONLines, "time_field=a.t&label_fields=a.t.seconds", `{"a":{"t":`+value+`}}`),
+			newEventRequest(t, ElasticsearchBulk, "", `{"index":{}}`, `{"@timestamp":`+value+`}`),
+			newEventRequest(t, SplunkEvents, "", `{"event":"a","time":`+value+`}`),
+			newEventRequest(t, SplunkEvents, "", `{"event":{"@timestamp":`+value+`}}`),
+		} {
+			entries, rejection, err := decodeEntries(request)
+			if err != nil || len(entries) > 0 || !strings.Contains(rejection.Message, "invalid time") {
+				t.Errorf("%s: expected a rejection for the time; actual entries %v, message %q, error %v", request.Body, entries, rejection.Message, err)
+			}
+		}
+	}
+}
+
+func TestOTLPRecordKeepsATimeThatIsNoInteger(t *testing.T) {
+	for _, value := range []string{`"2027-01-15T07:59:00.5Z"`, `1799999940.5`} {
+		checkEqual(t, eventTime+5e8, mustDecode(t, newOTLPJSONRequest(`{"timeUnixNano":`+value+`}`))[0].Timestamp)
 	}
 }
 

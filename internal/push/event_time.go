@@ -2,9 +2,7 @@ package push
 
 import (
 	"math"
-	"regexp"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -16,7 +14,7 @@ const minPlausibleTimestamp = int64(1e9 * time.Second)
 
 // selectTimestamp returns the timestamp in the time fields of the current event, or missingTimestamp.
 func (e *eventDecoder) selectTimestamp() int64 {
-	if first := &e.fields[0]; len(first.value) > 0 {
+	if first := &e.fields[0]; first.value != nil {
 		return e.requireEventTime(first.path, first.value)
 	}
 	for index := 1; index < e.timeFieldCount; index++ {
@@ -31,11 +29,11 @@ func (e *eventDecoder) selectTimestamp() int64 {
 	return missingTimestamp
 }
 
-// requireEventTime is parseEventTime, but invalidates the entry if text is not a time.
+// requireEventTime is parseEventTime, but invalidates the entry if text is not a time, or would be taken for missingTimestamp.
 func (e *eventDecoder) requireEventTime(fieldName string, text []byte) int64 {
 	timestamp, isValid := parseEventTime(viewString(text))
-	if !isValid {
-		e.invalidate("invalid time %.40q in the field %.100q; expected ISO 8601 or Unix time", text, fieldName)
+	if !isValid || timestamp == missingTimestamp {
+		e.invalidate("invalid time %.40q in the field %.100q; expected ISO 8601 or Unix time, after the Unix epoch", text, fieldName)
 	}
 	return timestamp
 }
@@ -47,43 +45,19 @@ func parseEventTime(text string) (timestamp int64, isValid bool) {
 	if len(text) > maxTimeBytes {
 		return 0, false
 	}
-	if len(text) < len(time.DateOnly) || text[len("2006")] != '-' {
-		return parseUnixTime(text)
+	var parsed time.Time
+	if len(text) >= len(time.DateOnly) && text[len("2006")] == '-' {
+		parsed, isValid = parseExtendedISO8601(text)
+	} else if timestamp, isValid = parseUnixTime(text); isValid {
+		return timestamp, true
 	}
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		parsed, err = parseRFC3339(completeISO8601(text))
-	}
-	if err != nil {
-		return 0, false
+	if !isValid {
+		if parsed, isValid = parseOtherISO8601(text); !isValid {
+			return 0, false
+		}
 	}
 	// Sub saturates, where UnixNano is undefined outside the years 1678 to 2262.
 	return int64(parsed.Sub(time.Unix(0, 0))), true
-}
-
-// namedZonePattern matches an offset with a redundant suffix, as from Java's ZonedDateTime and Go's Time.String.
-var namedZonePattern = regexp.MustCompile(`^(Z|[+-]\d\d:?\d\d)(?:\[[\w/+:-]+\]| (?:[A-Za-z]{3,5}|[+-]\d+)(?: m=[+-][\d.]+)?)$`)
-
-// completeISO8601 adds to text, which starts with a date, the parts that RFC 3339 requires.
-func completeISO8601(text string) string {
-	const midnight, clockOffset = "T00:00:00", len(time.DateOnly)
-	clock, zone := strings.TrimSuffix(strings.TrimSuffix(text[clockOffset:], " UTC"), " GMT"), "Z"
-	if index := strings.IndexAny(clock, "+-Zz"); index >= 0 {
-		clock, zone = strings.TrimSuffix(clock[:index], " "), clock[index:]
-	}
-	if len(clock) == 0 || len(clock) == len("T15") || len(clock) == len("T15:04") {
-		clock += midnight[len(clock):]
-	}
-	if match := namedZonePattern.FindStringSubmatch(zone); match != nil {
-		zone = match[1]
-	}
-	switch len(zone) {
-	case len("+07"):
-		zone += ":00"
-	case len("+0700"):
-		zone = zone[:3] + ":" + zone[3:]
-	}
-	return text[:clockOffset] + clock + zone
 }
 
 // parseUnixTime reads seconds, milliseconds, microseconds or nanoseconds, which differ in magnitude for times after 1973.

@@ -22,14 +22,11 @@ type runBuffers struct {
 	digests []byte
 }
 
-// buildRuns groups the entries by stream, sorts them, assigns their identity and removes the rejected ones.
-func (b *builder) buildRuns(request *Request) []model.Run {
-	b.groupStreams()
-	for _, run := range b.runs {
-		sortByTimestamp(run.Entries)
-		b.numberEqualTimestamps(run.Entries)
-	}
-	b.assignOrigins(request.KeyHash)
+// buildRuns groups the entries by stream, sorts them, assigns their identity and removes the rejected ones. contentHash is a
+// result of decodeMessage.
+func (b *builder) buildRuns(request *Request, contentHash uint64) []model.Run {
+	b.sortRuns()
+	b.assignOrigins(request.KeyHash, contentHash)
 	if b.batch.Rejection.EntryCount > 0 {
 		b.removeRejectedEntries()
 	}
@@ -37,21 +34,33 @@ func (b *builder) buildRuns(request *Request) []model.Run {
 	return b.runs
 }
 
+func (b *builder) sortRuns() {
+	b.groupStreams()
+	for _, run := range b.runs {
+		sortByTimestamp(run.Entries)
+		b.numberEqualTimestamps(run.Entries)
+	}
+}
+
 // assignOrigins replaces the result of getLevelOrigin by the content hash where that is needed. keyHash is 0 for a push
-// without an idempotency key.
+// without an idempotency key. origin is the content hash, or 0 if it is that of b.runs.
 //
 // The origin 0 makes equal entries of different pushes one entry. That is safe only if the client's clock tells its
 // events apart: it has sub-millisecond digits, and has not given this timestamp to another entry of the run. A key never
 // replaces the content, since some clients send the same key with every push. IDs distinguish events with any clock.
-func (b *builder) assignOrigins(keyHash uint64) {
+func (b *builder) assignOrigins(keyHash, origin uint64) {
 	if b.hasEntryIDs {
 		return
 	}
-	var origin uint64
 	for _, run := range b.runs {
 		entries := run.Entries
-		needsOrigin := keyHash != 0 || !slices.ContainsFunc(entries, hasSubMillisecondDigits)
+		hasFineTimestamp := keyHash == 0 && slices.ContainsFunc(entries, hasSubMillisecondDigits)
+		// The digits of an unset time, or of one in the wrong unit, say nothing about the clock of the plausible timestamps.
+		hasFineClock := hasFineTimestamp && slices.ContainsFunc(entries, func(entry model.Entry) bool {
+			return plausibleTimestamps.Contains(entry.Timestamp) && hasSubMillisecondDigits(entry)
+		})
 		for i := range entries {
+			needsOrigin := !hasFineClock && (!hasFineTimestamp || plausibleTimestamps.Contains(entries[i].Timestamp))
 			isTimestampShared := entries[i].Position > 0 || i+1 < len(entries) && entries[i+1].Position > 0
 			if !needsOrigin && !isTimestampShared {
 				continue
@@ -63,6 +72,9 @@ func (b *builder) assignOrigins(keyHash uint64) {
 		}
 	}
 }
+
+// plausibleTimestamps ends in 2096. It is fixed, since an origin must not depend on the retention or on the current time.
+var plausibleTimestamps = model.TimeRange{Min: minPlausibleTimestamp, Max: int64(4e9 * time.Second)}
 
 // missingTimestamp stands for the arrival time until the origins are assigned. A resent push has another arrival time,
 // which must change neither the content hash nor the clock resolution of the other entries.

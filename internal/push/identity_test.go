@@ -99,3 +99,18 @@ func TestLevelThatTheClientSentDistinguishesPushes(t *testing.T) {
 		checkEqual(t, mustDecode(t, newPush("")), mustDecode(t, newPush("warn")))
 	}
 }
+
+func TestImplausibleTimestampDoesNotMakeAClockFine(t *testing.T) {
+	for _, text := range []string{"0001-01-01T00:00:00Z", "9999-12-31T23:59:59Z", "1e100", "1.5001"} {
+		var origins []uint64
+		for index := range int64(2) {
+			entries, rejection, err := decodeEntries(newEventRequest(t, JSONLines, "",
+				`{"@timestamp":1799999940}`, fmt.Sprintf(`{"@timestamp":%d}`, 1799999941+index), fmt.Sprintf(`{"@timestamp":%q}`, text)))
+			checkEqual(t, []any{nil, 1}, []any{err, rejection.EntryCount})
+			origins = append(origins, entries[0].Origin)
+		}
+		if origins[0] == origins[1] {
+			t.Errorf("beside the time %s, events of different pushes have the same origin %x", text, origins[0])
+		}
+	}
+}

@@ -44,7 +44,7 @@ func (b *builder) addLabel(name, value []byte) {
 
 // addValidLabel omits an empty label, and the labels after the one that exceeds MaxLabelCount.
 func (b *builder) addValidLabel(name, value []byte) {
-	if len(value) > 0 && len(b.labels) <= MaxLabelCount {
+	if len(value) > 0 && (len(b.labels) <= MaxLabelCount || len(b.labels) == MaxLabelCount+1 && b.labels.Get(model.ServiceNameLabel) != "") {
 		b.labels = append(b.labels, model.Label{Name: viewString(name), Value: viewString(value)})
 	}
 }
@@ -93,16 +93,20 @@ func (b *builder) sortLabels() {
 	}
 }
 
-// validateLabelSet checks the limits that concern more than one label.
+// validateLabelSet checks the limits that concern more than one label. They exclude service_name, since addServiceName may exceed
+// them, and the labels of every stored stream must be valid in a push.
 func (b *builder) validateLabelSet() {
-	labelBytes := 0
+	labelCount, labelBytes := 0, 0
 	for _, label := range b.labels {
-		labelBytes += len(label.Name) + len(label.Value)
+		if label.Name != model.ServiceNameLabel {
+			labelCount++
+			labelBytes += len(label.Name) + len(label.Value)
+		}
 	}
 	switch {
 	case len(b.labels) == 0:
 		b.invalidate("a stream needs at least one label with a non-empty value")
-	case len(b.labels) > MaxLabelCount:
+	case labelCount > MaxLabelCount:
 		b.invalidate("the label count exceeds the limit of %d", MaxLabelCount)
 	case labelBytes > MaxStreamLabelBytes:
 		b.invalidate("the labels have %d bytes in total; the limit is %d", labelBytes, MaxStreamLabelBytes)

@@ -267,7 +267,7 @@ func (b *builder) takeMetadata() metadataSummary {
 	if len(b.pairs) > 0 {
 		summary.encoded = slices.Clip(b.storage[start:])
 	}
-	b.truncated = 0
+	b.hasTruncatedEntry, b.truncated = b.hasTruncatedEntry || b.truncated != 0, 0
 	b.checkSize()
 	b.pairs, b.scratch = b.pairs[:0], b.scratch[:0]
 	return summary

@@ -179,6 +179,11 @@ func parseNumber(text string, field protoreflect.FieldDescriptor) (bits uint64, 
 		}
 	}
 	value, err := strconv.ParseUint(normalizeInteger(text), 10, bitSize)
+	if err != nil && field.Kind() == protoreflect.Fixed64Kind {
+		// Only the times of a record have this kind.
+		timestamp, _ := parseEventTime(text)
+		return uint64(timestamp), plausibleTimestamps.Contains(timestamp)
+	}
 	return value, err == nil
 }
 

@@ -46,7 +46,7 @@ func (e *eventDecoder) decodeSplunkEvent() byte {
 	}
 	e.selectStream()
 	var timestamp int64
-	if len(timeText) > 0 {
+	if timeText != nil {
 		timestamp = e.requireEventTime("time", timeText)
 	} else {
 		timestamp = e.selectTimestamp()
