@@ -46,7 +46,9 @@ type Access struct {
 	CheckTokensConfirmed func() error
 	// CheckTenantActive, unless it is nil, is tenant.Registry.CheckActive.
 	CheckTenantActive func(tenantID string) error
-	VerifyToken       func(ctx context.Context, credential string) (tenant.Token, error)
+	// GetLifecycle, unless it is nil, is that of tenant.Registry.
+	GetLifecycle func(tenantID string) tenant.Lifecycle
+	VerifyToken  func(ctx context.Context, credential string) (tenant.Token, error)
 }
 
 var errTokenRequired = status.Errorf(status.Unauthenticated, "a token is required: send 'Authorization: Bearer TOKEN', or Basic with TENANT:TOKEN")

@@ -24,6 +24,9 @@ func (s *server) withBulkBody(serve func(writer http.ResponseWriter, request *ht
 			return err
 		}
 		defer s.bulkRequestLock.Release(1)
+		if err := tenant.Reauthorize(request.Context()); err != nil {
+			return err
+		}
 		size := bulkMemoryFactor * int64(len(body))
 		s.Memory.AddUnreservedBytes(size)
 		defer s.Memory.AddUnreservedBytes(-size)

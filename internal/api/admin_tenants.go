@@ -14,12 +14,13 @@ import (
 
 const maxAdminBodyBytes = 64 << 10
 
+// readLimitedBody also repeats the authorization of request.
 func readLimitedBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
 	if err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "read the body, of at most %d bytes: %w", maxBytes, err)
 	}
-	return body, nil
+	return body, tenant.Reauthorize(request.Context())
 }
 
 func getPathTenant(request *http.Request) (string, error) {

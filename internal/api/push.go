@@ -63,7 +63,8 @@ func (s *server) makeRetryable(request *http.Request, err error) error {
 		return nil
 	}
 	switch status.GetCode(err) {
-	case status.InvalidArgument, status.TooLarge, status.UnsupportedMediaType, status.RateLimited, status.Unavailable:
+	case status.InvalidArgument, status.TooLarge, status.UnsupportedMediaType, status.RateLimited, status.Unavailable,
+		status.Unauthenticated, status.PermissionDenied:
 		return err
 	case status.Canceled:
 		if request.Context().Err() != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ringlog/internal/query/control"
+	"ringlog/internal/tenant"
 )
 
 // newQueryHandler wraps the handler of a read request in all steps that it shares with others.
@@ -25,7 +26,12 @@ func (s *server) controlQuery(serve tenantHandler) tenantHandler {
 		execute := func(ctx context.Context) error { return serve(writer, request.WithContext(ctx), tenantID) }
 		return s.Queries.RunQuery(request.Context(), description, func(ctx context.Context) error {
 			if maxCount := control.GetLimits(ctx).MaxConcurrentCount; maxCount > 0 {
-				return s.Admission.RunWithinLimit(ctx, tenantID, maxCount, execute)
+				return s.Admission.RunWithinLimit(ctx, tenantID, maxCount, func(ctx context.Context) error {
+					if err := tenant.Reauthorize(ctx); err != nil {
+						return err
+					}
+					return execute(ctx)
+				})
 			}
 			return execute(ctx)
 		})

@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/query/plan"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
+	"ringlog/internal/tenant"
 )
 
 const (
@@ -40,7 +41,9 @@ func (s *server) admitRead(serve tenantHandler) tenantHandler {
 		if err := s.reserveQueryMemory(writer, request, tenantID); err != nil {
 			return err
 		}
-		err = s.serveWithPartialOption(writer, request, tenantID, serve)
+		if err = tenant.Reauthorize(ctx); err == nil {
+			err = s.serveWithPartialOption(writer, request, tenantID, serve)
+		}
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

@@ -158,7 +158,10 @@ func (s *server) handlePublic(pattern string, serve handler) {
 
 func (s *server) handleOperator(pattern string, serve handler, parameterNames ...string) {
 	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
-		if err := s.Access.authorizeOperator(request, tenant.ScopeOperator); err != nil {
+		request, err := s.Access.authorizeRepeatably(request, func(access *Access, request *http.Request) error {
+			return access.authorizeOperator(request, tenant.ScopeOperator)
+		})
+		if err != nil {
 			return err
 		}
 		if err := checkAdminParameters(request, parameterNames); err != nil {
@@ -181,7 +184,7 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, serve tenantHa
 
 func (s *server) requireTenant(scope tenant.Scope, serve tenantHandler) handler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		tenantID, err := s.Access.authorizeTenant(request, scope)
+		request, tenantID, err := s.Access.authorizeTenantRepeatably(request, scope)
 		if err != nil {
 			return err
 		}

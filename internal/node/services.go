@@ -162,7 +162,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	access.VerifyToken = s.tenants.VerifyToken
 	access.EnsureCurrentSettings = s.propagation.EnsureCurrent
 	access.CheckTokensConfirmed = s.tenants.CheckTokensConfirmed
-	access.CheckTenantActive = s.tenants.CheckActive
+	access.CheckTenantActive, access.GetLifecycle = s.tenants.CheckActive, s.tenants.GetLifecycle
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
@@ -269,7 +269,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
 		GetLimits: s.tenants.GetLimits, GetLifecycle: s.tenants.GetLifecycle, GetExpiryDeletions: s.tenants.GetExpiryDeletions,
-		Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
+		CheckOwnerUnchanged: s.tenants.CheckOwnerUnchanged, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})

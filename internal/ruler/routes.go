@@ -150,6 +150,9 @@ func (r *Ruler) applyChange(writer http.ResponseWriter, request *http.Request, t
 	if err := r.reserveResponseMemory(request.WithContext(ctx), tenantID, 2*maxRulesBytes+extraBytes); err != nil {
 		return err
 	}
+	if err := tenant.Reauthorize(ctx); err != nil {
+		return err
+	}
 	if err := change(); err != nil {
 		return err
 	}

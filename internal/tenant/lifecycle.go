@@ -33,6 +33,14 @@ type Lifecycle struct {
 	DeleteRequests []DeleteRequest `json:"delete_requests,omitempty"`
 }
 
+// GetTenantDeletionID returns the ID of the request of the last DeleteTenant, or "". It distinguishes the owners of a tenant's ID.
+func (l Lifecycle) GetTenantDeletionID() string {
+	if len(l.DeleteRequests) == 0 || l.DeleteRequests[0].Query != model.AllStreamsQuery {
+		return ""
+	}
+	return l.DeleteRequests[0].ID
+}
+
 func (c *registryContent) getLifecycle(tenant string) Lifecycle {
 	return c.pages[getPageIndex(tenant)].Lifecycles[tenant]
 }
@@ -59,6 +67,15 @@ func (c *registryContent) checkActive(tenant string) error {
 	return nil
 }
 
+// CheckOwnerUnchanged returns status.Unavailable if, as last read, tenant may have been deleted after settingsVersion.
+func (r *Registry) CheckOwnerUnchanged(tenant string, settingsVersion uint64) error {
+	content := r.content.Load()
+	if content.getLifecycle(tenant).GetTenantDeletionID() != "" && content.checkUnchangedSince(settingsVersion, tenant, stateSetting) != nil {
+		return status.Errorf(status.Unavailable, "the state of tenant %q may have changed since the request was authorized; repeat the request", tenant)
+	}
+	return nil
+}
+
 func (r *Registry) updateLifecycle(ctx context.Context, tenant string, modify func(*transaction, Lifecycle) error) error {
 	if err := model.ValidateTenantID(tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
@@ -76,8 +93,8 @@ func (r *Registry) SuspendTenant(ctx context.Context, tenant string) error {
 	})
 }
 
-// ResumeTenant ends a suspension, or makes the ID of a deleted tenant usable again. The request of that deletion stays, without
-// the future, because a node that was down may still bring back one of its entries.
+// ResumeTenant ends a suspension, or makes the ID of a deleted tenant usable again. A node that was down may still bring back
+// entries of the previous owner. So the request of that deletion stays, up to its creation, and later timestamps are hidden by arrival.
 func (r *Registry) ResumeTenant(ctx context.Context, tenant string, now time.Time) error {
 	return r.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
 		if err := t.admitStateChange(ctx, tenant, current.State != StateActive); err != nil {
@@ -91,12 +108,24 @@ func (r *Registry) ResumeTenant(ctx context.Context, tenant string, now time.Tim
 			if !requests[0].IsProcessed {
 				return status.Errorf(status.Conflict, "the lines of the deleted tenant %q are still being removed; resume it afterwards", tenant)
 			}
-			end := requests[0].Created.Add(min(max(now.Sub(requests[0].Created), 0), futureTimestampBound))
-			requests[0].End = min(requests[0].End, end.UnixNano())
+			requests[0].End = requests[0].Created.UnixNano()
+			t.hideEarlierArrivals(tenant, time.UnixMicro(max(now.UnixMicro(), requests[0].Created.UnixMicro())))
 		}
 		t.setLifecycle(tenant, Lifecycle{StateActive, requests})
 		return nil
 	})
+}
+
+// hideEarlierArrivals adds the deletion of an expiry that selects every entry that was pushed until now, whatever its timestamp.
+// It contains all earlier ones. Distributors exempt later pushes from it, as expired.go explains.
+func (t *transaction) hideEarlierArrivals(tenant string, now time.Time) {
+	expired := t.getExpiredEntries(tenant)
+	expired.Deletions = model.Deletions{{
+		Query:      model.AllStreamsQuery,
+		TimeRange:  model.TimeRange{Min: model.AllTime.Min, Max: now.Add(futureTimestampBound).UnixNano()},
+		ArrivalEnd: max(now.Add(model.ExpiryArrivalMargin).UnixMicro(), expired.Deletions.GetLastArrivalEnd()+1),
+	}}
+	t.editPage(getPageIndex(tenant)).Expired[tenant] = expired
 }
 
 // DeleteTenant hides all entries of tenant irrevocably, refuses its requests, revokes its tokens and removes its overrides, in
@@ -108,13 +137,21 @@ func (r *Registry) DeleteTenant(ctx context.Context, tenant string, now time.Tim
 		if !isConfirmed {
 			return NewUnconfirmedError("this deletes all lines, overrides and rules of tenant %q and revokes its tokens, and cannot be canceled", tenant)
 		}
-		if current.State != StateDeleted {
-			t.setLifecycle(tenant, Lifecycle{StateDeleted, []DeleteRequest{request}})
+		if current.State == StateDeleted {
+			t.setLifecycle(tenant, newDeletedLifecycle(current.DeleteRequests[0]))
+		} else {
+			t.setLifecycle(tenant, newDeletedLifecycle(request))
 		}
 		t.removeTenantSettings(tenant, now)
 		t.recordChange(tenant, overrideKeys...)
 		return t.admitStateChange(ctx, tenant, current.State != StateDeleted)
 	})
+}
+
+// newDeletedLifecycle returns StateDeleted with request, the one of a DeleteTenant. It undoes the end that ResumeTenant has set.
+func newDeletedLifecycle(request DeleteRequest) Lifecycle {
+	request.End = model.AllTime.Max
+	return Lifecycle{StateDeleted, []DeleteRequest{request}}
 }
 
 func (t *transaction) removeTenantSettings(tenant string, now time.Time) {

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"ringlog/internal/model"
 )
 
 // mergeLifecycle returns the requests of both, each in its later stage, and the stricter state.
@@ -56,8 +54,8 @@ func (r *Registry) ReapplyLifecycles(ctx context.Context, later map[string]Lifec
 		for tenant, lifecycle := range later {
 			restored := t.getLifecycle(tenant)
 			// The tenant was deleted and resumed since, so its restored tokens, overrides and rules are those of the ID's previous owner.
-			if requests := lifecycle.DeleteRequests; len(requests) > 0 && requests[0].Query == model.AllStreamsQuery && restored.findRequest(requests[0].ID) < 0 {
-				lifecycle.State = StateDeleted
+			if requests := lifecycle.DeleteRequests; lifecycle.GetTenantDeletionID() != "" && restored.findRequest(requests[0].ID) < 0 {
+				lifecycle = newDeletedLifecycle(requests[0])
 			}
 			t.setLifecycle(tenant, restored.mergeLifecycle(lifecycle))
 			if lifecycle.State == StateDeleted {

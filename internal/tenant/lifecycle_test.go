@@ -102,7 +102,26 @@ func TestDeletedTenantIsRefusedUntilItIsErasedAndResumed(t *testing.T) {
 	requireNoError(t, store.RemoveExpiredRequests(ctx, "acme", requestTime.AddDate(1, 0, 0)))
 	requireNoError(t, store.ResumeTenant(ctx, "acme", requestTime.Add(time.Minute)))
 	requireNoError(t, store.CheckActive("acme"))
-	checkEqual(t, requestTime.Add(time.Minute).UnixNano(), store.GetDeletions("acme", getRequestTime)[0].TimeRange.Max)
+	deletions := store.GetDeletions("acme", getRequestTime)
+	checkEqual(t, 2, len(deletions))
+	checkEqual(t, requestTime.UnixNano(), deletions[0].TimeRange.Max)
+	// A clock that is a second ahead gives the previous owner's last push this arrival, and its timestamps may be 10 minutes later.
+	lastArrival := requestTime.Add(time.Minute + time.Second)
+	checkEqual(t, true, deletions[1].ArrivalEnd > lastArrival.UnixMicro() && deletions[1].TimeRange.Contains(lastArrival.Add(10*time.Minute).UnixNano()))
+	checkEqual(t, deletions[1:], store.GetExpiryDeletions("acme"))
+}
+
+func TestOwnerCheckFailsOnlyForVersionsBeforeADeletion(t *testing.T) {
+	store, ctx := newTestStore(t, buckettest.NewMemory(), ""), t.Context()
+	requireNoError(t, store.SuspendTenant(ctx, "other"))
+	version := store.GetVersion()
+	requireNoError(t, store.ResumeTenant(ctx, "other", requestTime))
+	requireNoError(t, store.DeleteTenant(ctx, "acme", requestTime, true))
+	requireNoError(t, store.FinishErasure(ctx, startErasure(t, store, 0)))
+	requireNoError(t, store.ResumeTenant(ctx, "acme", requestTime))
+	requireError(t, store.CheckOwnerUnchanged("acme", version), status.Unavailable, "may have changed")
+	requireNoError(t, store.CheckOwnerUnchanged("acme", store.GetVersion()))
+	requireNoError(t, store.CheckOwnerUnchanged("other", version))
 }
 
 func TestRestoredSettingsReapplyLaterDeletionsAndCancellations(t *testing.T) {
@@ -145,6 +164,7 @@ func TestRestoredSettingsDeleteATenantWhoseIDWasReused(t *testing.T) {
 	_, err = restored.VerifyToken(ctx, credential)
 	requireError(t, err, status.Unauthenticated, "revoked")
 	checkEqual(t, StateDeleted, restored.GetLifecycle("acme").State)
+	checkEqual(t, model.AllTime, restored.GetLifecycle("acme").ListIrrevocableDeletions().GetTimeRange())
 	requireNoError(t, restored.ResumeTenant(ctx, "acme", requestTime.Add(time.Hour)))
 	requireNoError(t, restored.ReapplyLifecycles(ctx, lifecycles))
 	checkEqual(t, lifecycles["acme"], restored.GetLifecycle("acme"))

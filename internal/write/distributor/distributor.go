@@ -59,6 +59,8 @@ type Config struct {
 	// GetLifecycle and GetExpiryDeletions, unless they are nil, are those of tenant.Registry.
 	GetExpiryDeletions func(tenant string) model.Deletions
 	GetLifecycle       func(tenant string) tenant.Lifecycle
+	// CheckOwnerUnchanged, unless it is nil, is that of tenant.Registry.
+	CheckOwnerUnchanged func(tenant string, settingsVersion uint64) error
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
@@ -173,10 +175,26 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	j.request.Arrival = push.NextArrival(d.config.Clock.Now())
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
+	// This follows the arrival, by which a deletion of the tenant separates the entries of two owners.
+	if j.settingsVersion, err = d.reauthorize(ctx); err != nil {
+		return push.Rejection{}, err
+	}
 	if body.memoryWaitTime > 0 {
 		return d.routeWithQuorumTimeout(ctx, j, burst, pushTimeout-body.memoryWaitTime)
 	}
 	return d.routeInWindow(ctx, j, burst)
+}
+
+// reauthorize returns a version of the settings in which tenant.Reauthorize has succeeded.
+func (d *Distributor) reauthorize(ctx context.Context) (settingsVersion uint64, _ error) {
+	for {
+		settingsVersion = d.getSettingsVersion()
+		if err := tenant.Reauthorize(ctx); errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+			return 0, newUnavailableError(err)
+		} else if err != nil || d.getSettingsVersion() == settingsVersion {
+			return settingsVersion, err
+		}
+	}
 }
 
 // routeWithQuorumTimeout is routeInWindow, but gives up after timeout if no partition of the tenant's shard is then reachable.
@@ -211,6 +229,8 @@ type pushJob struct {
 	state   *tenantState
 	limits  tenant.Limits
 	request push.Request
+	// settingsVersion is the one in which the push was last authorized.
+	settingsVersion uint64
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
 	batching  quorum.Batching

@@ -75,7 +75,7 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model.Peer, j *pushJob) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
-		SettingsVersion: d.getSettingsVersion(), Batching: j.batching, Mapping: j.request.Mapping,
+		SettingsVersion: j.settingsVersion, Batching: j.batching, Mapping: j.request.Mapping,
 	})
 	var payload []byte
 	if err == nil {
@@ -123,7 +123,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body, Mapping: header.Mapping,
-	}, batching: header.Batching}
+	}, batching: header.Batching, settingsVersion: header.SettingsVersion}
 	var rejection push.Rejection
 	if _, err = d.checkRate(j); err == nil {
 		rejection, err = d.process(ctx, j)

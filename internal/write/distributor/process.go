@@ -107,6 +107,12 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	if err := d.exemptFromExpiries(j.state.id, batch.Runs, checkpoint); err != nil {
 		return encodedPush{}, err
 	}
+	// The deletion of a previous owner's entries may be among those expiries, so this check follows their read.
+	if d.config.CheckOwnerUnchanged != nil {
+		if err := d.config.CheckOwnerUnchanged(j.state.id, j.settingsVersion); err != nil {
+			return encodedPush{}, err
+		}
+	}
 	isAboveBaseline, err := d.admit(j, batch.RawBytes)
 	if err != nil {
 		return encodedPush{}, err
