@@ -16,6 +16,11 @@ import (
 // replaces, and this is the only place that enforces I13: an object stays checked only if no object that overlaps it in
 // keys and time has entries that became checked after the writer's read. Otherwise it is committed unchecked, which is
 // always safe, so two writers never starve each other. A later merge checks it.
+//
+// A writer may omit an entry because it has checked holders outside its inputs, and each merge of those keeps the entry or
+// relies on a later holder. That holder must not be an input of the first writer, which would remove the last copy (T32). By
+// I13, it could only be one that CommitChecks has checked since. A commit therefore requires each object that it removes to be
+// listed with the IsChecked that its writer saw.
 
 // ListCheckedObjects returns the checked objects that overlap timeRange, except those in excluded.
 func (m *Manifest) ListCheckedObjects(ctx context.Context, timeRange model.TimeRange, excluded []Object) ([]Object, error) {

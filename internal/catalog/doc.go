@@ -8,7 +8,7 @@
 //
 // Commit. Read the root. Upload objects under keys with its epoch. Write the changed pages under new keys, then the
 // root by conditional PUT. On a conflict, read the root again and repeat, unless an object to remove is gone or
-// min_epoch has passed the new objects.
+// has become checked (T32), or min_epoch has passed the new objects.
 //
 // A new object stays checked only if no object that overlaps it in keys and time has a checked_since after the version
 // that its writer probed (T8). The marker must have the hash of the root that a PUT replaces, and the commit ends when

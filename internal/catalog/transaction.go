@@ -13,8 +13,8 @@ import (
 
 // Errors of Commit. After either, the caller begins a new transaction and decides again what to write.
 var (
-	// ErrSuperseded means that another writer did the work first: an object to remove is no longer in the manifest,
-	// or the manifest already covers all its sources.
+	// ErrSuperseded means that another writer did the work first: an object to remove is no longer in the manifest
+	// or has become checked, or the manifest already covers all its sources.
 	ErrSuperseded = document.ErrSuperseded
 	// ErrUploadAgain means that the added objects can no longer be committed safely under their keys.
 	ErrUploadAgain = errors.New("objects must be uploaded again under new keys")

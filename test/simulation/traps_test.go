@@ -36,7 +36,11 @@ func newTrap(t *testing.T, nodeCount int) *trap {
 
 // newConfiguredTrap is newTrap, and calls configure before the nodes start.
 func newConfiguredTrap(t *testing.T, nodeCount int, configure func(*world)) *trap {
-	w := newWorld(1)
+	return newSeededTrap(t, 1, nodeCount, configure)
+}
+
+func newSeededTrap(t *testing.T, seed uint64, nodeCount int, configure func(*world)) *trap {
+	w := newWorld(seed)
 	configure(w)
 	t.Cleanup(func() {
 		w.stopTasks()
