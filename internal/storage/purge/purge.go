@@ -64,7 +64,7 @@ func (p *Purger) PurgeTenant(ctx context.Context, job Job) (removedCount int64, 
 	pass := tenantPurge{Purger: p, Job: job, isDamaged: map[catalog.ObjectID]bool{}}
 	pass.exclusions, err = logql.CompileDeletions(job.Deletions)
 	for hasMore := true; hasMore && err == nil; {
-		err = catalog.RetryConflicts(func() (err error) {
+		err = p.Store.RetryRefusedCommits(ctx, func() (err error) {
 			hasMore, err = pass.purgeListedObjects(ctx)
 			return err
 		})

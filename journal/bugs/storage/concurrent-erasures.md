@@ -1,10 +1,15 @@
-# Concurrent erasures exhaust the conflict retries
+# Concurrent erasures exhausted the conflict retries
 
-Seed 8100273 of `TestRandomFaultsWithDeletions` fails at a626a11. It passes at aeb7c0a without a fix.
+**Found by** seed 8100273 of `TestRandomFaultsWithDeletions`, at a626a11.
 
-Other nodes were still committing and collecting when the test's last erasure ran. Each pass of an erasure closes the tenant's epoch, which invalidates the
-uploads of the others. The last erasure got `ErrUploadAgain` six times and `ErrSuperseded` twice, committed no removal, and reached `catalog.MaxAttempts`.
+**How it showed.** The test's last erasure got `ErrUploadAgain` six times and `ErrSuperseded` twice, and failed.
 
-This is open. The service starts passes only on the erasure owner, and repeats a failed pass with a backoff while the lines stay hidden.
-Resetting the count after progress would not help, since this purge removed nothing. A higher limit only makes the failure rarer. A backoff between attempts
-is the next thing to try. `TestPurgeSucceedsAfterRepeatedConflicts` is the expected failure.
+**Cause.** Each pass of an erasure closes the tenant's epoch, which invalidates the uploads of the others. A purge counted those refusals toward 8
+attempts, without a backoff.
+
+**Fix.** A refused commit shows another writer's progress, so a purge does not count it, and repeats after a random backoff. A missing object still
+ends it after 8 attempts.
+
+**Cost.** A purge whose commits are always refused now fails after 5 minutes.
+
+**Test.** `TestPurgeSucceedsAfterRepeatedConflicts`, now with 16 refusals.
