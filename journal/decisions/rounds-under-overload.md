@@ -13,7 +13,7 @@ A later run on healthy machines read 1,242 MB/s from the bucket to publish 149 M
 | A part read records from its zone's replica, however slow | It avoids a slow one, and hedges after 0.5 s instead of 2 s |
 | Each round with a resend verified all objects of the original's round again | An object's placement node verifies it once in 5 minutes, and otherwise checks that it exists |
 
-The last change has a price: a resend does not repair a corruption that follows another resend's verification by less than 5 minutes.
+The last change let a resend be dropped as a copy of a corrupt object, and [was undone](../bugs/storage/resend-dropped-after-an-earlier-verification.md).
 
 ## Measurements
 

@@ -231,16 +231,8 @@ func TestRoundOmitsAResentRecordOnlyIfItsOriginalIsStored(t *testing.T) {
 	}
 }
 
-func TestResendsShareOneVerificationOfAnObjectThatStillExists(t *testing.T) {
-	for name, test := range map[string]struct {
-		isDeleted         bool
-		delay             time.Duration
-		expectedPartCount float64
-	}{
-		"recent verification":  {expectedPartCount: 1},
-		"expired verification": {delay: 6 * time.Minute, expectedPartCount: 2},
-		"deleted object":       {isDeleted: true, expectedPartCount: 2},
-	} {
+func TestResendIsKeptIfItsOriginalIsDamagedAfterAnEarlierResend(t *testing.T) {
+	for name, isDeleted := range map[string]bool{"corrupt object": false, "deleted object": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				owner := f.newRecordOwner(0)
@@ -248,15 +240,18 @@ func TestResendsShareOneVerificationOfAnObjectThatStillExists(t *testing.T) {
 				for range 2 {
 					owner.runRound(originals, 10, start, start)
 				}
+				owner.requirePartCount(1)
 				// Only a second verification would read the summary.
 				object := f.listObjects(largeTenant)[0]
 				f.corruptObject(object.Key(), object.SummaryOffset+10)
-				if test.isDeleted {
+				if isDeleted {
 					requireNoError(t, f.bucket.Delete(t.Context(), object.Key()))
 				}
-				time.Sleep(test.delay)
 				owner.runRound(originals, 10, start, start)
-				owner.requirePartCount(test.expectedPartCount)
+				owner.requirePartCount(2)
+				if objects := f.listObjects(largeTenant); len(objects) != 2 {
+					t.Errorf("the manifest lists %d objects, expected the original and the resend", len(objects))
+				}
 			})
 		})
 	}

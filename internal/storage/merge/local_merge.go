@@ -25,6 +25,8 @@ type localMerge struct {
 	slot      *sched.Slot
 	output    Output
 	memory    mergeMemory
+	// lastVerification is Merger.verificationSequence at the start of the merge.
+	lastVerification uint64
 }
 
 // writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
@@ -42,8 +44,11 @@ func (m *Merger) writeMerge(ctx context.Context, job Job, newObject func() catal
 		request.Class = memory.Compaction
 	}
 	maxBytes := min(m.budget.MergeBytes, m.config.Memory.GetMaxBytes(request.Class))
+	lastVerification := m.verificationSequence.Load()
 	err = m.config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) error {
-		local := localMerge{Merger: m, Job: job, newObject: newObject, memory: newMergeMemory(reservation, request.Bytes, maxBytes)}
+		local := localMerge{
+			Merger: m, Job: job, newObject: newObject, memory: newMergeMemory(reservation, request.Bytes, maxBytes), lastVerification: lastVerification,
+		}
 		if err := local.writeOutputs(ctx, request.Tenant, allocation); err != nil {
 			m.discardObjects(ctx, local.output.Objects)
 			return err

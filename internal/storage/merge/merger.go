@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,8 +55,10 @@ type Merger struct {
 	load          loadMeter
 	// attempts holds the budget for repeating late parts.
 	attempts *peer.Table[int]
-	// verificationTimes holds, by object key, the monotonic time of the last successful verifyChecksums.
-	verificationTimes *otter.Cache[string, time.Time]
+	// verificationSequence numbers the verifications in the order of their starts. verifications holds, by object key, the
+	// sequence of a successful one.
+	verificationSequence atomic.Uint64
+	verifications        *otter.Cache[string, uint64]
 }
 
 // New returns a Merger.
@@ -70,7 +71,7 @@ func New(config Config) *Merger {
 		budget:      config.Budget,
 		attempts:    peer.NewTable(func(int) peer.Condition { return peer.Healthy }),
 
-		verificationTimes: otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxCachedVerifications, Executor: func(run func()) { run() }}),
+		verifications: otter.Must(&otter.Options[string, uint64]{MaximumSize: maxCachedVerifications, Executor: func(run func()) { run() }}),
 	}
 }
 

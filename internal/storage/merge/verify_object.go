@@ -3,7 +3,6 @@ package merge
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
@@ -12,21 +11,31 @@ import (
 	"ringlog/internal/recovery"
 )
 
-// A resend has copies in most objects of its original's round, and with 2% of resends that is nearly every recent round. So only
-// an object's placement node verifies it, and at most once in verificationLifetime.
-const (
-	verificationLifetime   = 5 * time.Minute
-	maxCachedVerifications = 16 << 10
-)
+// A resend has copies in most objects of its original's round, so the merges of one node share their verifications. A
+// verification proves nothing for an entry that arrived after its start, so only the merges that had started by then use it.
+const maxCachedVerifications = 16 << 10
 
-// FindIntactObjects reports for each of objects whether verifyOnPlacementNode succeeds.
+// FindIntactObjects reports for each of objects whether a new verification succeeds.
 func (m *Merger) FindIntactObjects(ctx context.Context, objects []catalog.Object) []bool {
-	isIntact := make([]bool, len(objects))
+	isIntact, lastSequence := make([]bool, len(objects)), m.verificationSequence.Load()
 	_ = m.environment.RunTasks(len(objects), 2*MaxParallelReads, func(index int) error {
-		isIntact[index] = m.verifyOnPlacementNode(ctx, &objects[index]) == nil
+		isIntact[index] = m.ensureVerified(ctx, &objects[index], lastSequence) == nil
 		return nil
 	})
 	return isIntact
+}
+
+// ensureVerified returns nil if a verification of object with a sequence above lastSequence has succeeded, or succeeds now.
+func (m *Merger) ensureVerified(ctx context.Context, object *catalog.Object, lastSequence uint64) error {
+	if sequence, _ := m.verifications.GetIfPresent(object.Key()); sequence > lastSequence {
+		return nil
+	}
+	sequence := m.verificationSequence.Add(1)
+	if err := m.verifyOnPlacementNode(ctx, object); err != nil {
+		return err
+	}
+	m.verifications.Set(object.Key(), sequence)
+	return nil
 }
 
 // verifyOnPlacementNode calls verifyObject on the placement node of object or, if that fails, on this node.
@@ -40,22 +49,11 @@ func (m *Merger) verifyOnPlacementNode(ctx context.Context, object *catalog.Obje
 	return m.verifyObject(ctx, object)
 }
 
-// verifyObject checks all checksums of object in the bucket or, within verificationLifetime of such a check, that it still exists.
+// verifyObject checks all checksums of object in the bucket. That takes one request if there is memory for the whole object, and
+// otherwise dozens in series.
 func (m *Merger) verifyObject(ctx context.Context, object *catalog.Object) (err error) {
 	defer recovery.RecoverTo(&err)
-	read, now := NewBucketReader(ctx, m.store.Bucket(), object.Key()), m.environment.MonotonicNow()
-	if last, isCached := m.verificationTimes.GetIfPresent(object.Key()); isCached && now.Sub(last).Abs() < verificationLifetime {
-		return read(object.Size-1, make([]byte, 1))
-	}
-	if err := m.verifyChecksums(object, read); err != nil {
-		return err
-	}
-	m.verificationTimes.Set(object.Key(), now)
-	return nil
-}
-
-// verifyChecksums takes one request if there is memory for the whole object, and otherwise dozens in series.
-func (m *Merger) verifyChecksums(object *catalog.Object, read block.ReadFunc) error {
+	read := NewBucketReader(ctx, m.store.Bucket(), object.Key())
 	request := memory.Request{Class: memory.Publish, Tenant: object.Section.Tenant, Bytes: object.Size}
 	if reservation, isGranted := m.config.Memory.TryReserve(request); isGranted {
 		defer reservation.Release()
@@ -66,6 +64,11 @@ func (m *Merger) verifyChecksums(object *catalog.Object, read block.ReadFunc) er
 		defer bufferpool.Put(data)
 		read = block.NewBytesReader(data, 0)
 	}
+	return VerifyChecksums(object, read)
+}
+
+// VerifyChecksums checks all checksums of object, whose bytes read returns.
+func VerifyChecksums(object *catalog.Object, read block.ReadFunc) error {
 	if _, err := readTenantFooter(read, object.Key(), object.Size); err != nil {
 		return err
 	}

@@ -165,7 +165,7 @@ func (w *windowWriter) verifyProbedObject(ctx context.Context, key string) error
 		return nil
 	}
 	object := &w.probed[slices.IndexFunc(w.probed, func(object catalog.Object) bool { return object.Key() == key })]
-	if err := w.slot.RunBlocking(ctx, func() error { return w.verifyOnPlacementNode(ctx, object) }); err != nil {
+	if err := w.slot.RunBlocking(ctx, func() error { return w.ensureVerified(ctx, object, w.lastVerification) }); err != nil {
 		return err
 	}
 	w.verifiedKeys[key] = true

@@ -34,7 +34,7 @@
 //     fast encoding.
 //  4. It probes the checked objects for copies, and omits those entries. The nodes that built the objects only exclude
 //     those without a candidate. The others are read from the bucket, and an entry is omitted only after every checksum
-//     of the object with its copy has been verified there, within the last 5 minutes. A window whose probe fails is
+//     of the object with its copy has been verified there, after the entry's arrival. A window whose probe fails is
 //     unchecked.
 //  5. The owner commits all parts and their sources' IDs at once. It probes again the objects that the commit leaves
 //     unchecked, marks them as checked, and rewrites only those with a copy.
