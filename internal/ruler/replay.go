@@ -21,13 +21,16 @@ import (
 const replayStepCount = 1440
 
 // ParseFile decodes YAML documents that are each one group, or a mapping from names to lists of groups. Both a Prometheus
-// rule file and a response of RulesPath have the second form.
+// rule file and a response of RulesPath have the second form. It omits groups without rules.
 func ParseFile(text []byte) (groups []Group, _ error) {
+	decoder, err := newCheckedDecoder(text, max(len(text), maxRulesBytes))
+	if err != nil {
+		return nil, err
+	}
 	// The strict decoder needs the form of a document in advance.
-	formDecoder, decoder := yaml.NewDecoder(bytes.NewReader(text)), yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
+	formDecoder := yaml.NewDecoder(bytes.NewReader(text))
 	for {
-		var form struct{ Name yaml.Node }
+		var form struct{ Name, Namespace yaml.Node }
 		var file struct {
 			Namespace string
 			Lists     map[string][]Group `yaml:",inline"`
@@ -38,6 +41,8 @@ func ParseFile(text []byte) (groups []Group, _ error) {
 		} else if err == nil && form.Name.Kind == yaml.ScalarNode {
 			groups = append(groups, Group{})
 			err = decoder.Decode(&groups[len(groups)-1])
+		} else if err == nil && form.Namespace.Kind == yaml.SequenceNode {
+			err = decoder.Decode(&file.Lists)
 		} else if err == nil {
 			err = decoder.Decode(&file)
 		}
@@ -48,9 +53,10 @@ func ParseFile(text []byte) (groups []Group, _ error) {
 			groups = append(groups, file.Lists[name]...)
 		}
 	}
+	groups = slices.DeleteFunc(groups, func(group Group) bool { return len(group.Rules) == 0 })
 	for _, group := range groups {
 		if err := group.validate(func() error { return nil }); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("group %.100q: %w", group.Name, err)
 		}
 	}
 	return groups, nil

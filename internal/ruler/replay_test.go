@@ -55,6 +55,7 @@ const flowGroup = "{name: g, rules: [{alert: A, expr: vector(1)}]}"
 
 var groupCountsByFile = map[string]int{
 	"": 0, exampleGroup + flowGroup: 2, "namespace: shop\ngroups: [&g " + flowGroup + ", *g]": 2, "name: [" + flowGroup + "]": 1,
+	"namespace: [" + flowGroup + "]": 1, "groups: [{name: empty, rules: []}, " + flowGroup + "]": 1,
 }
 
 func TestRuleFilesHaveSeveralForms(t *testing.T) {

@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -72,9 +71,11 @@ func (r Rule) getName() string { return cmp.Or(r.Alert, r.Record) }
 
 // ParseGroup decodes and validates one group in YAML. It calls checkpoint between rules.
 func ParseGroup(text []byte, checkpoint func() error) (group Group, _ error) {
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&group); err != nil {
+	decoder, err := newCheckedDecoder(text, MaxGroupBytes)
+	if err == nil {
+		err = decoder.Decode(&group)
+	}
+	if err != nil {
 		return group, newGroupError("%.1000s; the body must be one group, with the keys name and rules", err)
 	}
 	if hasFurtherDocument(decoder) {

@@ -10,7 +10,11 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"ringlog/internal/model"
+	"ringlog/internal/yamlguard"
 )
+
+// maxAliasBytes lets tens of thousands of tenants refer to one section.
+const maxAliasBytes = 64 << 20
 
 // File is the content of the configuration file.
 type File struct {
@@ -74,11 +78,17 @@ var unknownFieldPattern = regexp.MustCompile(`field (.*) not found in type \S+`)
 var misleadingTextPattern = regexp.MustCompile("(?m)^ *\t|^```|\u00a0")
 
 // textKeyDocument decodes into target with every key as text. The decoder would silently skip a key such as null or ~.
-type textKeyDocument struct{ target any }
+type textKeyDocument struct {
+	target any
+	limits yamlguard.Limits
+}
 
 func (d *textKeyDocument) UnmarshalYAML(decode func(any) error) error {
 	var reference nodeReference
 	if err := decode(&reference); err != nil {
+		return err
+	}
+	if err := yamlguard.CheckTree(reference.node, d.limits); err != nil {
 		return err
 	}
 	retagNullKeys(reference.node)
@@ -98,7 +108,8 @@ func retagNullKeys(node *yaml.Node) {
 func decodeStrictYAML(content []byte, target any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
-	err := decoder.Decode(&textKeyDocument{target})
+	limits := yamlguard.Limits{MaxExpandedBytes: maxAliasBytes + 8*len(content), UnlimitedKeys: []string{"tenants", "overrides", "configs"}}
+	err := decoder.Decode(&textKeyDocument{target, limits})
 	for err == nil {
 		var document yaml.Node
 		if err = decoder.Decode(&document); err == nil && document.Content[0].Tag != "!!null" {

@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"fmt"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
@@ -40,14 +39,8 @@ func decodeInChunks[Section any](decode func(any) error, target *map[ID]Section)
 	// A merge key is a chunk of its own and goes first, so that the other keys override it.
 	var chunks [][]*yaml.Node
 	var explicit []*yaml.Node
-	lines := make(map[string]int, len(content)/2)
 	for pair := range slices.Chunk(content, 2) {
-		key := pair[0]
-		if line, exists := lines[key.Value]; exists {
-			return fmt.Errorf("line %d: mapping key %q already defined at line %d", key.Line, key.Value, line)
-		}
-		lines[key.Value] = key.Line
-		if key.Tag == "!!merge" {
+		if pair[0].Tag == "!!merge" {
 			chunks = append(chunks, pair)
 		} else {
 			explicit = append(explicit, pair...)

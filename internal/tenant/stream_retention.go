@@ -14,6 +14,7 @@ import (
 
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
+	"ringlog/internal/yamlguard"
 )
 
 // A stream retention exists only as an override in the bucket, and every change of it needs a confirmation (I10). Pushes,
@@ -94,6 +95,7 @@ func (s *StreamRetention) UnmarshalJSON(data []byte) error {
 func (s *StreamRetention) UnmarshalYAML(node *yaml.Node) (err error) {
 	text := []byte(node.Value)
 	if node.Kind != yaml.ScalarNode {
+		yamlguard.QuoteBlockScalars(node)
 		text, err = yaml.Marshal(node)
 	}
 	var rules []retentionRule
