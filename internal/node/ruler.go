@@ -20,7 +20,8 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 	return ruler.New(ruler.Config{
 		Destinations: n.config.RuleDestinations, GetLimits: s.tenants.GetLimits, NodeID: s.identity.ID, Bucket: s.bucket,
 		Rings: s.rings, Client: s.client, Clock: s.clock, Memory: s.memory, Scheduler: s.scheduler, CanReadBucket: s.tenants.CanReadBucket,
-		CheckActive: s.tenants.CheckActive, CheckReadiness: s.CheckReadiness, Query: s.runRuleQuery, Logger: s.logger, Registerer: n.registry,
+		GetLifecycle: s.tenants.GetLifecycle, RefreshSettings: s.tenants.Refresh, EnsureCurrent: s.propagation.EnsureCurrent,
+		CheckReadiness: s.CheckReadiness, Query: s.runRuleQuery, Logger: s.logger, Registerer: n.registry,
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"ringlog/internal/bucket"
@@ -63,7 +64,20 @@ type alertStore struct {
 }
 
 func newAlertStore(store bucket.Bucket, tenant string, id groupID) *alertStore {
-	return &alertStore{bucket: store, key: catalog.FormatTenantKey(alertsPrefix, tenant) + "/" + hashValues(id.namespace, id.name)}
+	return &alertStore{bucket: store, key: formatAlertsKey(tenant, id)}
+}
+
+func formatAlertsKey(tenant string, id groupID) string {
+	return catalog.FormatTenantKey(alertsPrefix, tenant) + "/" + hashValues(id.namespace, id.name)
+}
+
+// reset stores the empty object of a new group. Its ETag is unique, so every conditional PUT of an earlier group with the name fails.
+func (s *alertStore) reset(ctx context.Context) error {
+	data, err := alertsCodec.Encode(storedAlerts{}, rand.Uint64())
+	if err != nil {
+		return err
+	}
+	return s.bucket.Put(ctx, s.key, data)
 }
 
 func (s *alertStore) readObject(ctx context.Context) (decoded storedAlerts, _ bucket.ETag, _ error) {
@@ -125,13 +139,13 @@ func (s *alertStore) holdsStates(alerts groupAlerts) bool {
 }
 
 // save writes next unless its states are stored, or another node has stored a later evaluation while this one was paused.
-func (s *alertStore) save(ctx context.Context, next storedAlerts) error {
+func (s *alertStore) save(ctx context.Context, next storedAlerts, checkCurrent func(context.Context) error) error {
 	if s.hasFailedRead || !s.hasFailedWrite && s.holdsStates(next.Rules) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
 	defer cancel()
-	err := s.replaceObject(ctx, next)
+	err := s.replaceObject(ctx, next, checkCurrent)
 	s.isSuperseded = errors.Is(err, document.ErrSuperseded)
 	if s.hasFailedWrite = err != nil; err == nil {
 		s.stored = next
@@ -140,7 +154,7 @@ func (s *alertStore) save(ctx context.Context, next storedAlerts) error {
 }
 
 // replaceObject leaves the outcome of a failed PUT to the next evaluation.
-func (s *alertStore) replaceObject(ctx context.Context, next storedAlerts) error {
+func (s *alertStore) replaceObject(ctx context.Context, next storedAlerts, checkCurrent func(context.Context) error) error {
 	current, etag, err := s.readObject(ctx)
 	switch {
 	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, document.ErrCorrupt):
@@ -148,6 +162,9 @@ func (s *alertStore) replaceObject(ctx context.Context, next storedAlerts) error
 		return err
 	case current.Time.After(next.Time) && !current.Time.Equal(s.stored.Time):
 		return document.ErrSuperseded
+	}
+	if err := checkCurrent(ctx); err != nil {
+		return err
 	}
 	data, err := alertsCodec.Encode(next, 1)
 	if err == nil {

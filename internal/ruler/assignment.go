@@ -103,7 +103,7 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	})
 	isAssigned := map[string]bool{}
 	for tenant, earlier := range predecessors {
-		if r.config.CheckActive(tenant) == nil {
+		if r.isActive(tenant) {
 			isAssigned[tenant] = !slices.ContainsFunc(earlier, func(peer model.Peer) bool { return *answers[peer] })
 		}
 	}

@@ -112,13 +112,13 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 	}
 	next := &evaluation{time: evaluationTime, alerts: groupAlerts{}, outcomes: make([]ruleOutcome, len(g.group.Rules)), hasCurrentAlerts: true}
 	resolved := g.evaluateAlertingRules(ctx, previous.alerts, next)
-	if ctx.Err() != nil || g.config.CheckActive(g.tenant) != nil {
+	if ctx.Err() != nil || !g.isActive(g.tenant) || g.hasOtherOwner() {
 		return
 	}
 	g.setAlertBytes(next.alerts.measureBytes())
 	var deliveries sync.WaitGroup
 	deliveries.Go(func() { g.notify(ctx, next, resolved) })
-	g.logFailure(ctx, "cannot store the alerts", g.store.save(ctx, storedAlerts{evaluationTime, next.alerts}))
+	g.logFailure(ctx, "cannot store the alerts", g.store.save(ctx, storedAlerts{evaluationTime, next.alerts}, g.checkCurrent))
 	g.evaluateRecordingRules(ctx, next)
 	g.last.Store(next)
 	deliveries.Wait()

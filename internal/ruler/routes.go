@@ -8,8 +8,6 @@ import (
 	"net/url"
 	"slices"
 
-	"go.yaml.in/yaml/v3"
-
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/module"
@@ -44,27 +42,29 @@ func (r *Ruler) RegisterRoutes(router module.Router) {
 
 // serveRules sends the group or the namespace in the path, or all namespaces.
 func (r *Ruler) serveRules(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	if err := r.reserveResponseMemory(request, tenantID, 4*maxRulesBytes); err != nil {
+	if err := r.reserveResponseMemory(request, tenantID, 8*maxRulesBytes); err != nil {
 		return err
 	}
 	namespaces, err := r.readRules(request.Context(), tenantID)
 	if err != nil {
 		return err
 	}
-	var result any = namespaces
+	encode := namespaces.encodeYAML
 	namespace := request.PathValue("namespace")
 	switch name := request.PathValue("group"); {
 	case name != "":
-		result, err = namespaces.findGroup(namespace, name)
+		var group Group
+		group, err = namespaces.findGroup(namespace, name)
+		encode = group.encodeYAML
 	case namespaces[namespace] != nil:
-		result = Namespaces{namespace: namespaces[namespace]}
+		encode = Namespaces{namespace: namespaces[namespace]}.encodeYAML
 	case namespace != "" || len(namespaces) == 0:
 		err = errNoGroups
 	}
 	if err != nil {
 		return err
 	}
-	return r.writeEncoded(writer, request, tenantID, "application/yaml", yaml.Marshal, result)
+	return r.writeEncoded(writer, request, tenantID, "application/yaml", encode)
 }
 
 // reserveResponseMemory holds size bytes until the end of the response scope of request.
@@ -76,12 +76,10 @@ func (r *Ruler) reserveResponseMemory(request *http.Request, tenantID string, si
 	return err
 }
 
-func (r *Ruler) writeEncoded(writer http.ResponseWriter, request *http.Request, tenantID, mediaType string,
-	encode func(any) ([]byte, error), value any,
-) error {
+func (r *Ruler) writeEncoded(writer http.ResponseWriter, request *http.Request, tenantID, mediaType string, encode func() ([]byte, error)) error {
 	var body []byte
 	err := r.config.Scheduler.Run(request.Context(), getSlotRequest(tenantID), func(func() error) (err error) {
-		body, err = encode(value)
+		body, err = encode()
 		return err
 	})
 	if err == nil {
@@ -140,7 +138,7 @@ func (r *Ruler) serveTenantDeletion(writer http.ResponseWriter, request *http.Re
 	if err := model.ValidateTenantID(tenantID); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
 	}
-	return r.applyChange(writer, request, tenantID, 0, func() error { return r.DeleteTenant(request.Context(), tenantID) })
+	return r.applyChange(writer, request, tenantID, 0, func() error { return r.deleteAllGroups(request.Context(), tenantID, false, request.Context().Err) })
 }
 
 // applyChange calls change with the memory of the tenant's document and extraBytes, and sends Loki's response.
@@ -210,5 +208,7 @@ func (r *Ruler) writeStatuses(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
-	return r.writeEncoded(writer, request, tenantID, jsonMediaType, json.Marshal, map[string]any{"status": "success", "data": selectData(groups)})
+	return r.writeEncoded(writer, request, tenantID, jsonMediaType, func() ([]byte, error) {
+		return json.Marshal(map[string]any{"status": "success", "data": selectData(groups)})
+	})
 }

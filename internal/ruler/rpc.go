@@ -89,7 +89,7 @@ func (r *Ruler) getStatuses(ctx context.Context, tenant string) ([]GroupStatus, 
 
 func (r *Ruler) serveStatus(_ context.Context, tenant string) (statuses []GroupStatus, _ error) {
 	runner := (*r.runners.Load())[tenant]
-	if runner == nil || runner.getGroups() == nil || r.hasHandedOver() {
+	if runner == nil || runner.getGroups() == nil || runner.hasOtherOwner() || r.hasHandedOver() {
 		return nil, errNotEvaluating
 	}
 	for id, group := range runner.getGroups() {

@@ -50,8 +50,9 @@ type Config struct {
 	CheckReadiness func() error
 	// CanReadBucket is that of tenant.Store.
 	CanReadBucket func() bool
-	// CheckActive returns an error for a suspended or deleted tenant, whose rules do not run.
-	CheckActive func(tenant string) error
+	// GetLifecycle and RefreshSettings are those of tenant.Registry, and EnsureCurrent is that of propagation.Service.
+	GetLifecycle                   func(tenant string) tenant.Lifecycle
+	RefreshSettings, EnsureCurrent func(context.Context) error
 	// Query runs an instant query as a request of tenant.
 	Query      func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error)
 	Logger     *slog.Logger
@@ -114,6 +115,11 @@ func (r *Ruler) Run(ctx context.Context) error {
 	return nil
 }
 
+// isActive is false for a suspended or deleted tenant, whose rules do not run.
+func (r *Ruler) isActive(tenantID string) bool {
+	return r.config.GetLifecycle(tenantID).State == tenant.StateActive
+}
+
 func (r *Ruler) canEvaluate() bool {
 	return r.hasListing.Load() && r.config.CheckReadiness() == nil
 }
@@ -136,12 +142,13 @@ func (r *Ruler) setRunners(ctx context.Context, isAssigned, wasAssigned map[stri
 			continue
 		}
 		runner := removed[tenant]
-		if runner == nil {
+		if runner == nil || runner.hasOtherOwner() {
 			runner = newTenantRunner(r, tenant)
 			_, runner.isTakeover = wasAssigned[tenant]
+		} else {
+			delete(removed, tenant)
 		}
 		runners[tenant] = runner
-		delete(removed, tenant)
 	}
 	// A runner must be visible to noteChange before its first read, or it could miss a change permanently.
 	r.runners.Store(&runners)

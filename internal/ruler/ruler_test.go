@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,13 +81,14 @@ type testEvaluator struct {
 	ruler         *Ruler
 	limits        tenant.Limits
 	pods          []string
-	inactiveErr   error
+	lifecycle     atomic.Pointer[tenant.Lifecycle]
 	queryErr      error
 	notifications []notification
 }
 
 func newTestEvaluator(t *testing.T) *testEvaluator {
 	e := &testEvaluator{t: t}
+	e.lifecycle.Store(&tenant.Lifecycle{})
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if err := json.NewDecoder(request.Body).Decode(&e.notifications); err != nil || request.Header.Get("X-Scope-OrgID") != "acme" {
 			t.Errorf("request with header %v: %v", request.Header, err)
@@ -95,9 +97,10 @@ func newTestEvaluator(t *testing.T) *testEvaluator {
 	t.Cleanup(server.Close)
 	e.ruler = New(Config{
 		Destinations: Destinations{AlertmanagerURLs: tenant.URLList(server.URL)}, Rings: emptyRingProvider{},
-		CheckActive: func(string) error { return e.inactiveErr },
-		GetLimits:   func(string) tenant.Limits { return e.limits },
-		Bucket:      buckettest.NewMemory(), Clock: clock.System, Scheduler: sched.New(1), Logger: slog.Default(),
+		GetLifecycle:    func(string) tenant.Lifecycle { return *e.lifecycle.Load() },
+		RefreshSettings: context.Context.Err, EnsureCurrent: context.Context.Err,
+		GetLimits: func(string) tenant.Limits { return e.limits },
+		Bucket:    buckettest.NewMemory(), Clock: clock.System, Scheduler: sched.New(1), Logger: slog.Default(),
 		Query: func(_ context.Context, _, _ string, instant time.Time) (result logql.Result, _ error) {
 			require.Equal(t, 50, instant.Second())
 			for _, pod := range e.pods {
@@ -109,13 +112,17 @@ func newTestEvaluator(t *testing.T) *testEvaluator {
 	return e
 }
 
+func (e *testEvaluator) storeExampleGroup() {
+	require.NoError(e.t, e.ruler.setGroup(e.t.Context(), "acme", "shop", require.Value(parseTestGroup(exampleGroup))))
+}
+
 // newRunner returns the runner of another node.
 func (e *testEvaluator) newRunner() *groupRunner {
 	group, err := parseTestGroup(exampleGroup)
 	require.Equal(e.t, nil, err)
 	id := groupID{"shop", group.Name}
 	runner := &groupRunner{tenantRunner: newTenantRunner(e.ruler, "acme"), id: id, group: group, store: newAlertStore(e.ruler.config.Bucket, "acme", id)}
-	runner.last.Store(&evaluation{})
+	runner.last.Store(&evaluation{outcomes: make([]ruleOutcome, len(group.Rules))})
 	return runner
 }
 

@@ -5,12 +5,15 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"sync"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 	"ringlog/internal/envelope"
+	"ringlog/internal/parallel"
 	"ringlog/internal/status"
+	"ringlog/internal/tenant"
 )
 
 const (
@@ -92,28 +95,43 @@ func (r *Ruler) readRules(ctx context.Context, tenant string) (Namespaces, error
 }
 
 // setGroup stores a result of ParseGroup, in place of the group with its name.
-func (r *Ruler) setGroup(ctx context.Context, tenant, namespace string, group Group) error {
+func (r *Ruler) setGroup(ctx context.Context, tenantID, namespace string, group Group) error {
 	if err := validateName("the namespace", namespace); err != nil {
 		return err
 	}
-	return r.updateRules(ctx, tenant, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
-		groups := slices.Clone(current.Value[namespace])
-		if index := current.Value.findIndex(namespace, group.Name); index >= 0 {
+	resetAlerts := sync.OnceValue(func() error {
+		return newAlertStore(r.config.Bucket, tenantID, groupID{namespace, group.Name}).reset(ctx)
+	})
+	return r.updateRules(ctx, tenantID, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
+		groups, index := slices.Clone(current.Value[namespace]), current.Value.findIndex(namespace, group.Name)
+		if index >= 0 {
 			groups[index] = group
 		} else {
 			groups = append(groups, group)
 		}
 		next := current.Value.withGroups(namespace, groups)
-		return next, next.checkLimits()
+		if err := next.checkLimits(); err != nil || index >= 0 {
+			return next, err
+		}
+		return next, resetAlerts()
 	})
 }
 
 // deleteGroups removes the group name or, if name is empty, all groups of namespace.
-func (r *Ruler) deleteGroups(ctx context.Context, tenant, namespace, name string) error {
-	return r.updateRules(ctx, tenant, func(current document.Snapshot[Namespaces], mayHaveApplied bool) (*Namespaces, error) {
-		groups := slices.DeleteFunc(slices.Clone(current.Value[namespace]), func(group Group) bool { return name == "" || group.Name == name })
+func (r *Ruler) deleteGroups(ctx context.Context, tenantID, namespace, name string) error {
+	var alertKeys []string
+	if err := r.updateRules(ctx, tenantID, func(current document.Snapshot[Namespaces], mayHaveApplied bool) (*Namespaces, error) {
+		var groups []Group
+		alertKeys = nil
+		for _, group := range current.Value[namespace] {
+			if name == "" || group.Name == name {
+				alertKeys = append(alertKeys, formatAlertsKey(tenantID, groupID{namespace, group.Name}))
+			} else {
+				groups = append(groups, group)
+			}
+		}
 		switch {
-		case len(groups) < len(current.Value[namespace]):
+		case len(alertKeys) > 0:
 			return current.Value.withGroups(namespace, groups), nil
 		case mayHaveApplied:
 			return nil, nil
@@ -121,13 +139,32 @@ func (r *Ruler) deleteGroups(ctx context.Context, tenant, namespace, name string
 			return nil, errNoGroups
 		}
 		return nil, errNoGroup
-	})
-}
-
-func (r *Ruler) updateRules(ctx context.Context, tenant string, modify document.Modifier[Namespaces]) error {
-	if _, err := r.getRulesDocument(tenant).Change(ctx, modify); err != nil {
+	}); err != nil {
 		return err
 	}
-	r.announceChange(ctx, tenant)
+	r.deleteAlerts(ctx, alertKeys)
+	return nil
+}
+
+// deleteAlerts only frees space, since setGroup resets the alerts of a new group.
+func (r *Ruler) deleteAlerts(ctx context.Context, keys []string) {
+	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
+	defer cancel()
+	err := parallel.Runner{}.RunTasks(len(keys), maxParallelRequests, func(index int) error { return r.config.Bucket.Delete(ctx, keys[index]) })
+	if err != nil {
+		r.config.Logger.Warn("cannot delete the alerts of a removed group", "error", err)
+	}
+}
+
+func (r *Ruler) updateRules(ctx context.Context, tenantID string, modify document.Modifier[Namespaces]) error {
+	if _, err := r.getRulesDocument(tenantID).Change(ctx, func(current document.Snapshot[Namespaces], mayHaveApplied bool) (*Namespaces, error) {
+		if err := tenant.Reauthorize(ctx); err != nil {
+			return nil, err
+		}
+		return modify(current, mayHaveApplied)
+	}); err != nil {
+		return err
+	}
+	r.announceChange(ctx, tenantID)
 	return nil
 }

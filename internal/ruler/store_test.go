@@ -1,12 +1,12 @@
 package ruler
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/require"
+	"ringlog/internal/tenant"
 )
 
 var smallGroup = Group{Name: "g", Rules: []Rule{{Alert: "A", Expression: "vector(1)"}}}
@@ -14,7 +14,7 @@ var smallGroup = Group{Name: "g", Rules: []Rule{{Alert: "A", Expression: "vector
 func TestRolledBackRulesAreReportedUntilARestoreOrADeletion(t *testing.T) {
 	const key = DocumentPrefix + "acme"
 	for expectedCount, repair := range []func(*Ruler) error{
-		func(r *Ruler) error { return r.DeleteTenant(t.Context(), "acme") },
+		func(r *Ruler) error { return r.deleteAllGroups(t.Context(), "acme", false, t.Context().Err) },
 		func(r *Ruler) error { return FinishRestore(t.Context(), r.config.Bucket) },
 	} {
 		r := newTestEvaluator(t).ruler
@@ -35,7 +35,8 @@ func TestRolledBackRulesAreReportedUntilARestoreOrADeletion(t *testing.T) {
 func TestTenantDeletionRemovesTheStoredAlerts(t *testing.T) {
 	e := newTestEvaluator(t)
 	e.evaluate(e.newRunner(), 0, "a")
-	require.Equal(t, nil, e.ruler.DeleteTenant(t.Context(), "acme"))
+	e.deleteTenant()
+	e.setState(tenant.StateActive)
 	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 2, "a"))
 }
 
@@ -51,7 +52,7 @@ func TestInactiveTenantSendsAndStoresNoAlert(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
 	e.evaluate(runner, 0, "a")
-	e.inactiveErr = errors.New("deleted")
+	e.setState(tenant.StateSuspended)
 	require.Equal(t, "ok pending", e.evaluate(runner, 2, "a"))
 	require.Equal(t, startTime, runner.store.stored.Time)
 }

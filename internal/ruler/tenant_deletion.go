@@ -2,33 +2,72 @@ package ruler
 
 import (
 	"context"
+	"errors"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
+	"ringlog/internal/parallel"
+	"ringlog/internal/tenant"
 )
 
-// DeleteTenant removes all groups of tenant, also from a damaged document, and their stored alerts. It is idempotent.
-// Evaluators store no alerts of an inactive tenant. For an active one, they delete later alerts once they have read the rules.
-func (r *Ruler) DeleteTenant(ctx context.Context, tenant string) error {
-	rules := r.getRulesDocument(tenant)
+// Each writer of a tenant's rules or alerts reads the object, then checks the tenant's state, and then writes conditionally.
+// DeleteTenant changes each object, so a writer that was paused after its check fails, however long the pause.
+
+var errTenantResumed = errors.New("the tenant is no longer deleted")
+
+// DeleteTenant removes the groups and the stored alerts of tenantID while that tenant is deleted. It is idempotent.
+func (r *Ruler) DeleteTenant(ctx context.Context, tenantID string) error {
+	lifecycle := r.config.GetLifecycle(tenantID)
+	if lifecycle.State != tenant.StateDeleted {
+		return nil
+	}
+	err := r.deleteAllGroups(ctx, tenantID, !lifecycle.DeleteRequests[0].IsProcessed, func() error {
+		if err := r.config.RefreshSettings(ctx); err != nil || r.config.GetLifecycle(tenantID).State == tenant.StateDeleted {
+			return err
+		}
+		return errTenantResumed
+	})
+	if errors.Is(err, errTenantResumed) {
+		return nil
+	}
+	return err
+}
+
+// deleteAllGroups also replaces a damaged document and, with fencesUploads, an empty or missing one. It calls checkPrecondition
+// between each read and the writes that are based on it.
+func (r *Ruler) deleteAllGroups(ctx context.Context, tenantID string, fencesUploads bool, checkPrecondition func() error) error {
+	rules := r.getRulesDocument(tenantID)
 	_, err := rules.Change(ctx, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
-		if len(current.Value) == 0 {
+		if len(current.Value) == 0 && !fencesUploads {
 			return nil, nil
 		}
-		return &Namespaces{}, nil
+		return &Namespaces{}, checkPrecondition()
 	})
 	if document.IsDamage(err) {
 		var state document.StoredState[Namespaces, struct{}]
 		if state, err = rules.ReadStoredState(ctx); err == nil {
+			err = checkPrecondition()
+		}
+		if err == nil {
 			err = rules.ReplaceValue(ctx, state, rules.GetReplacementVersion(state, r.config.Clock.Now()), Namespaces{})
 		}
 	}
 	if err != nil {
 		return err
 	}
-	r.announceChange(ctx, tenant)
-	return r.config.Bucket.List(ctx, catalog.FormatTenantKey(alertsPrefix, tenant)+"/", func(info bucket.ObjectInfo) error {
-		return r.config.Bucket.Delete(ctx, info.Key)
+	r.announceChange(ctx, tenantID)
+	var keys []string
+	if err := r.config.Bucket.List(ctx, catalog.FormatTenantKey(alertsPrefix, tenantID)+"/", func(info bucket.ObjectInfo) error {
+		keys = append(keys, info.Key)
+		return nil
+	}); err != nil {
+		return err
+	}
+	return parallel.Runner{}.RunUntilError(ctx, len(keys), maxParallelRequests, func(ctx context.Context, index int) error {
+		if err := checkPrecondition(); err != nil {
+			return err
+		}
+		return r.config.Bucket.Delete(ctx, keys[index])
 	})
 }

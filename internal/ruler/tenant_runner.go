@@ -18,7 +18,9 @@ import (
 // tenantRunner keeps a groupRunner for each stored group of one tenant.
 type tenantRunner struct {
 	*Ruler
-	tenant       string
+	tenant string
+	// deletionID is the result of GetTenantDeletionID for the owner whose rules and alerts this runner holds.
+	deletionID   string
 	reloadSignal wait.Signal
 	// isTakeover is set if an earlier candidate has just stopped answering.
 	isTakeover bool
@@ -32,7 +34,22 @@ type tenantRunner struct {
 }
 
 func newTenantRunner(r *Ruler, tenant string) *tenantRunner {
-	return &tenantRunner{Ruler: r, tenant: tenant, reloadSignal: wait.NewSignal(), alertLock: semaphore.NewWeighted(1)}
+	return &tenantRunner{
+		Ruler: r, tenant: tenant, deletionID: r.config.GetLifecycle(tenant).GetTenantDeletionID(),
+		reloadSignal: wait.NewSignal(), alertLock: semaphore.NewWeighted(1),
+	}
+}
+
+func (t *tenantRunner) hasOtherOwner() bool {
+	return t.config.GetLifecycle(t.tenant).GetTenantDeletionID() != t.deletionID
+}
+
+// checkCurrent returns nil if this runner may act for its tenant now.
+func (t *tenantRunner) checkCurrent(ctx context.Context) error {
+	if err := t.config.EnsureCurrent(ctx); err != nil || t.isActive(t.tenant) && !t.hasOtherOwner() {
+		return err
+	}
+	return errNotEvaluating
 }
 
 // startTask calls run on a new goroutine. The result cancels its context and waits for it.
@@ -93,11 +110,14 @@ func (t *tenantRunner) applyRules(ctx context.Context, namespaces Namespaces) {
 		}
 	}
 	t.groups.Store(&groups)
+	var alertKeys []string
 	for _, runner := range removed {
 		runner.stop()
 		runner.setAlertBytes(0)
-		runner.logFailure(ctx, "cannot delete the alerts of a removed group", t.config.Bucket.Delete(ctx, runner.store.key))
+		alertKeys = append(alertKeys, runner.store.key)
 	}
+	// A runner may have stored its alerts again after deleteGroups.
+	t.deleteAlerts(ctx, alertKeys)
 }
 
 // replaceRunner returns a started runner of group, with the alerts of previous, which may be nil.

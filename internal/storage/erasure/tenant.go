@@ -90,7 +90,12 @@ func (s *Service) sweepTenant(ctx context.Context, task tenantTask) (removedCoun
 	if job.Deletions, job.CheckPrecondition, err = s.config.Settings.ReadRemovableDeletions(ctx, task.Tenant, now); err != nil {
 		return 0, err
 	}
-	if removedCount, err = s.config.Storage.PurgeTenant(ctx, job); err != nil {
+	removedCount, err = s.config.Storage.PurgeTenant(ctx, job)
+	// An upload that was in progress during the pass may have ended since.
+	if s.config.Settings.GetLifecycle(task.Tenant).State == tenant.StateDeleted {
+		err = errors.Join(err, s.config.DeleteTenant(ctx, task.Tenant))
+	}
+	if err != nil {
 		return removedCount, err
 	}
 	return removedCount, s.config.Settings.RemoveExpiredRequests(ctx, task.Tenant, now)
