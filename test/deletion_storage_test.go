@@ -115,6 +115,16 @@ func (c testCluster) listCacheFiles(t *testing.T) (paths []string) {
 	return paths
 }
 
+// listNamedTenants returns those of tenants that the cached object or manifest at path names. A deleted file names none.
+func listNamedTenants(t *testing.T, path string, tenants ...string) []string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		requireNoError(t, err)
+	}
+	return slices.DeleteFunc(tenants, func(tenant string) bool { return !strings.Contains(string(data), tenant) })
+}
+
 func listNodeFiles(t *testing.T, node *localcluster.Process, directory string) []string {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, directory, "*"))

@@ -173,6 +173,10 @@ func TestDeletedLinesLeaveAnswersAndStorage(t *testing.T) {
 		cluster.waitUntilProcessed(t, tenant.name)
 	}
 	requireEqual(t, nil, cluster.findStoredText(t, secretText))
+	// The files of the tenant without a request may stay. It has some once its line is published.
+	cacheFiles = slices.DeleteFunc(cacheFiles, func(path string) bool {
+		return slices.Equal([]string{"other"}, listNamedTenants(t, path, small.name, large.name, "other"))
+	})
 	if len(cacheFiles) == 0 || slices.ContainsFunc(cluster.listCacheFiles(t), func(path string) bool { return slices.Contains(cacheFiles, path) }) {
 		t.Errorf("expected the removal of at least one cache file, and of all of %v", cacheFiles)
 	}

@@ -3,14 +3,9 @@ package localcluster
 import (
 	"fmt"
 	"math"
-	"net"
 	"strconv"
 	"syscall"
-	"time"
 )
-
-// portReleaseTimeout bounds the wait for used ports. A port can be reported as used just after a successful probe.
-const portReleaseTimeout = time.Second
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
@@ -21,25 +16,28 @@ func CheckPorts(basePort, nodeCount int) error {
 		return fmt.Errorf("--base-port %d with %d nodes needs the ports %d to %d, but ports range from 1 to %d",
 			basePort, nodeCount, basePort, lastPort, math.MaxUint16)
 	}
-	deadline := time.Now().Add(portReleaseTimeout)
 	for port := basePort; port <= lastPort; port++ {
-		for err := probePort(port); err != nil; err = probePort(port) {
-			if time.Now().After(deadline) {
-				return fmt.Errorf("the cluster needs the ports %d to %d; free them or pass another --base-port: %w", basePort, lastPort, err)
-			}
-			time.Sleep(portReleaseTimeout / 50)
+		if err := probePort(port); err != nil {
+			return fmt.Errorf("the cluster needs the ports %d to %d; free them or pass another --base-port: %s: %w",
+				basePort, lastPort, formatAddress(port), err)
 		}
 	}
 	return nil
 }
 
+// probePort binds port as a listener does, but does not listen. A listener would block the port after its Close while a child
+// has a copy of it, and package os clones the process once without syscall.ForkLock.
 func probePort(port int) error {
-	// A child forked meanwhile would keep the port bound until its exec.
+	// Another child must not inherit the socket, which stays open across an exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	listener, err := net.Listen("tcp", formatAddress(port))
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	defer syscall.Close(socket)
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	return syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port})
 }

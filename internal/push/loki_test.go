@@ -108,9 +108,11 @@ func TestContentHashOfALargePushCoversItsFirstEntry(t *testing.T) {
 }
 
 func TestNextArrivalStrictlyIncreases(t *testing.T) {
-	previous := NextArrival(time.Now())
-	for range 10_000 {
-		next := NextArrival(time.Now())
+	// The results come to lead the clock by more than maxClockRegression.
+	now := time.Now()
+	previous := NextArrival(now)
+	for range 2 * maxClockRegression.Microseconds() {
+		next := NextArrival(now)
 		if next <= previous {
 			t.Fatalf("NextArrival returned %d after %d", next, previous)
 		}

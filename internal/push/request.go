@@ -2,7 +2,7 @@ package push
 
 import (
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -158,22 +158,25 @@ func HashIdempotencyKey(key string) uint64 {
 	return max(xxh3.HashString(key), 1)
 }
 
-// maxArrivalLead is how far a result of NextArrival may lie after the clock.
-const maxArrivalLead = time.Second
+// maxClockRegression is the largest backward step of the clock across which arrivals still increase.
+const maxClockRegression = time.Second
 
-var lastArrival atomic.Int64
+// arrivals holds the last result of NextArrival, and its latest argument since the clock was corrected, in Unix microseconds.
+var arrivals struct {
+	sync.Mutex
+	last, latestClock int64
+}
 
 // NextArrival returns now in Unix microseconds. Its results strictly increase within a process, unless now has stepped
-// back by more than maxArrivalLead: the arrival decides which timestamps are valid, so it must follow a corrected clock.
+// back by more than maxClockRegression: the arrival decides which timestamps are valid, so it must follow a corrected clock.
 func NextArrival(now time.Time) int64 {
-	for {
-		last := lastArrival.Load()
-		next := now.UnixMicro()
-		if last >= next && last-next < maxArrivalLead.Microseconds() {
-			next = last + 1
-		}
-		if lastArrival.CompareAndSwap(last, next) {
-			return next
-		}
+	clock := now.UnixMicro()
+	arrivals.Lock()
+	defer arrivals.Unlock()
+	if arrivals.latestClock-clock > maxClockRegression.Microseconds() {
+		arrivals.last, arrivals.latestClock = clock, clock
+	} else {
+		arrivals.last, arrivals.latestClock = max(arrivals.last+1, clock), max(arrivals.latestClock, clock)
 	}
+	return arrivals.last
 }
