@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/tail"
@@ -90,6 +91,25 @@ func TestI1FollowerPassesAResendWithItsFirstLevel(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFollowerPassesAResendWhoseFirstLevelAloneMatches(t *testing.T) {
+	f := newFollowTest(t)
+	pushCopy := func(partition int, level model.Level) {
+		entry := model.Entry{Timestamp: testStart + 100, Line: []byte("100"), Arrival: f.arrival + f.getArrivalOffset(), Level: level}
+		f.pushRuns(partition, model.Run{Key: newKey("app", "resent"), Entries: []model.Entry{entry}})
+	}
+	pushCopy(0, model.LevelInfo)
+	f.request = newLogRequest(`{app="resent"} | detected_level="info"`, logs.Backward, 1)
+	f.request.TimeRange.Min = testStart + 101 // The backlog is empty.
+	f.openFollower()
+	pushCopy(1, model.LevelError)
+	knownbug.Expect(t, "A tail with a level filter can omit a resend", func() error {
+		if lines := mustSucceed(f.readLines()); !slices.Equal([]string{"100"}, lines) {
+			return fmt.Errorf("expected line 100, actual %q", lines)
+		}
+		return nil
+	})
 }
 
 func TestFollowerReportsAResendWhoseFirstLevelIsUnreadable(t *testing.T) {

@@ -118,3 +118,22 @@ func TestWithheldRecordsOfAReplayExcludeThoseWithAnUnlistedCopy(t *testing.T) {
 	f.resumeFollower()
 	f.requireLines(expected...)
 }
+
+// The search for the first entries can ask the two replicas that lack the record.
+func TestFollowerSendsARecordThatHadOneHolderAtItsOpening(t *testing.T) {
+	f := newFollowTest(t)
+	f.request.TimeRange.Min = testStart + 100
+	f.pushLine(0, f.getArrivalOffset(), 99, 101)
+	f.keepOneHolder(false)
+	f.clock.advance(time.Millisecond)
+	unreplicated := maps.Clone(f.records)
+	f.afterList = func() { f.withLock(func() { clear(f.records) }) }
+	f.openFollower()
+	f.records = unreplicated
+	f.requireLines()
+	f.listOneHolder()
+	// Line 99 precedes the start, and arrived before the opening.
+	f.requireLines("101")
+	f.publishAndCompact()
+	f.requireLines()
+}

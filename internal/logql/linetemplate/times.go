@@ -2,11 +2,9 @@ package linetemplate
 
 import (
 	"fmt"
-	"path"
 	"strconv"
 	"text/template"
 	"time"
-	_ "time/tzdata" // Every node must know the same zones, with or without a zone database on its disk.
 )
 
 var timeFunctions = template.FuncMap{
@@ -34,10 +32,7 @@ func parseTime(layout, text string, location *time.Location) timeValue {
 }
 
 func (e *Executor) parseTimeInZone(layout, zone, text string) timeValue {
-	if zone == "Local" || path.Base(zone) == "localtime" {
-		zone = "UTC"
-	}
-	return parseTime(layout, text, getCached(&e.locations, zone, time.LoadLocation))
+	return parseTime(layout, text, getCached(&e.locations, zone, loadLocation))
 }
 
 // parseUnixTime selects the unit by the number of digits.

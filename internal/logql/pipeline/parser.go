@@ -39,6 +39,10 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 			compiled.newReducer = newKeyReducerFactory(listJSONKeys(node.Extractions)...)
 			compiled.newInstance, err = compileJSONPaths(node.Extractions)
 		}
+		// The first path of a name wins, wherever its value lies, so the prefix of a line does not decide that name.
+		if hasRepeatedName(node.Extractions) {
+			compiled.testShape, compiled.newReducer = nil, nil
+		}
 	case syntax.ParserLogfmt:
 		compiled.newInstance = compileLogfmt(node)
 		compiled.canFail = node.Strict
@@ -59,6 +63,14 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 		compiled.newInstance, err = compilePatternParser(node.Expression)
 	}
 	return compiled, err
+}
+
+func hasRepeatedName(extractions []syntax.Extraction) bool {
+	names := make(map[string]bool, len(extractions))
+	for _, extraction := range extractions {
+		names[extraction.Name] = true
+	}
+	return len(names) < len(extractions)
 }
 
 var isNameCharacter = func() (table [256]bool) {

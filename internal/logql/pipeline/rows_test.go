@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -301,6 +302,27 @@ func TestSearchForAParsedIDVisitsOnlyBlocksThatMayHaveIt(t *testing.T) {
 		require.NoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(*block.Rows) error { visitCount++; return nil }))
 		if visitCount != expected {
 			t.Errorf("the search for ID %d visits %d blocks; expected %d", index, visitCount, expected)
+		}
+	}
+}
+
+func TestFirstPathOfANameWinsOnColumns(t *testing.T) {
+	run := model.Run{Key: model.AppendStreamKey(nil, model.LabelsFromMap(map[string]string{"app": "x", "service_name": "x"}))}
+	for index := range 3000 {
+		// Arrays of different lengths are stored whole, so the example of their shape ends before them.
+		line := fmt.Appendf(nil, `{"caller":"c%d","users":["u%d"%s],"ms":%d}`, index%2, index%3, strings.Repeat(`,"v"`, index%7), index)
+		run.Entries = append(run.Entries, model.Entry{Timestamp: int64(index), Line: line})
+	}
+	scan := blocktest.StoreRuns(t, block.CodecShred, run)
+	// The stream has the label app, so a parser stores that name as app_extracted.
+	for _, names := range [][3]string{{"user", "user", "user"}, {"app", "app_extracted", "app_extracted"}, {"app_extracted", "app", "app_extracted"}} {
+		for _, filter := range []string{"", "| " + names[2] + `="u1"`} {
+			stages := fmt.Sprintf(`| json %s="users[0]", %s="caller" %s | drop __error__, __error_details__`, names[0], names[1], filter)
+			p, err := CompileSampling(parseLogQuery(t, stages), Sampling{Grouping: syntax.Grouping{Names: names[2:]}})
+			require.NoError(t, err)
+			if expected, actual := evaluateEntries(p, []model.Run{run}), evaluateRows(p, scan); len(expected) == 0 || !maps.Equal(expected, actual) {
+				t.Errorf("%s: expected %d samples such as %s, actual %d such as %s", stages, len(expected), expected[1], len(actual), actual[1])
+			}
 		}
 	}
 }

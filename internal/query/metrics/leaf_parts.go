@@ -15,10 +15,7 @@ import (
 // aggregateLeaf returns the aggregate with name. The query's earlier leaves take finishedBytes.
 func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, name leafName, finishedBytes int64) (*logql.Partial, error) {
 	leaf := request.Query.Metric.Leaves()[name.Index]
-	scope, err := s.coordinator.GetScope(ctx, request.Tenant, leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps))
-	if err != nil {
-		return nil, err
-	}
+	scope := wire.NewCell(leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps).Intersect(request.retainedRange))
 	// merged holds the parts that were scanned, and rolledUp the totals of roll-ups.
 	var merged *logql.Partial
 	var mergedBytes, rolledUpBytes int64
@@ -54,7 +51,8 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 			},
 		}
 	}
-	if err = query.VisitScope(ctx, scope, visitor); err == nil && rolledUpBytes > 0 {
+	err := query.VisitScope(ctx, scope, visitor)
+	if err == nil && rolledUpBytes > 0 {
 		err = mergePart(rolledUp)
 	}
 	return merged, err

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"slices"
+	"sort"
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
@@ -78,10 +79,12 @@ func (s *scanTask) countCachedMatches() error {
 	return nil
 }
 
-// addMatches counts those entries of a stream that lie in the cell, which retention may have shortened.
+// addMatches counts those entries of a stream that lie in the cell, which may be a part of the steps' range.
 func (s *scanTask) addMatches(key []byte, timestamps, levels []int64) error {
-	expiredCount, _ := slices.BinarySearch(timestamps, s.parameters.Cell.TimeRange.Min)
-	return s.leafPartial.AddColumns(key, timestamps[expiredCount:], levels[expiredCount:])
+	timeRange := s.parameters.Cell.TimeRange
+	from, _ := slices.BinarySearch(timestamps, timeRange.Min)
+	to := sort.Search(len(timestamps), func(index int) bool { return timestamps[index] > timeRange.Max })
+	return s.leafPartial.AddColumns(key, timestamps[from:to], levels[from:to])
 }
 
 // recordMatches adds rows to the list of the current section, or abandons that list.

@@ -22,6 +22,9 @@
 // The base is chosen once, from one manifest root. After a flush or a publication, the overlay is whatever the new snapshot
 // has besides that base, checked or not, so no sum of the base is lost or repeated (T12). The leaf starts again only if an
 // object of its base has left the manifest.
+//
+// Such a replan can add entries. So a query with several leaves or passes takes all of its snapshots from one snapshot.View, and
+// starts again after each replan.
 package metrics
 
 import (
@@ -31,6 +34,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/query/control"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
@@ -75,6 +79,8 @@ type Request struct {
 	CurrentTime int64
 	// SkipsCachedResults makes the workers scan as at the first execution. They still cache their aggregates and matches.
 	SkipsCachedResults bool
+	// retainedRange is getTimeRange without the expired part, so that all leaves have one cutoff.
+	retainedRange model.TimeRange
 }
 
 // Result is the answer to a Request.
@@ -113,16 +119,42 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
 	needsPasses := false
 	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) (err error) {
+		scope, err := s.coordinator.GetScope(ctx, request.Tenant, nil, request.getTimeRange())
+		if err != nil {
+			return err
+		}
+		request.retainedRange = scope.TimeRange
+		evaluate := func() (err error) {
+			if needsPasses {
+				result.Result, err = s.evaluateInPasses(ctx, query, &request)
+			} else {
+				result.Result, err = s.evaluateWhole(ctx, query, &request)
+			}
+			return err
+		}
 		if !needsPasses {
-			result.Result, err = s.evaluateWhole(ctx, query, &request)
+			if len(metricPlan.Leaves()) > 1 {
+				err = query.RunWithView(ctx, scope.TimeRange, evaluate)
+			} else {
+				err = evaluate()
+			}
 			needsPasses = metric.IsLimitError(err) && metricPlan.SupportsPasses()
 		}
 		if needsPasses {
-			result.Result, err = s.evaluateInPasses(ctx, query, &request)
+			err = query.RunWithView(ctx, scope.TimeRange, evaluate)
 		}
 		return err
 	})
 	return result, err
+}
+
+// getTimeRange returns the smallest range that contains those of all leaves.
+func (r *Request) getTimeRange() model.TimeRange {
+	timeRange := model.EmptyTimeRange
+	for _, leaf := range r.Query.Metric.Leaves() {
+		timeRange = timeRange.Union(leaf.GetTimeRange(r.Steps))
+	}
+	return timeRange
 }
 
 func (r *Request) getLeafName(index int) leafName {

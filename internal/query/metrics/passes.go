@@ -28,7 +28,7 @@ func (c Config) getLeafLimits(name *leafName, checkpoint func() error) logql.Lim
 	return limits
 }
 
-// evaluateInPasses answers a request for which evaluateWhole has returned a *metric.LimitError. Each pass takes its own snapshot.
+// evaluateInPasses answers a request for which evaluateWhole has returned a *metric.LimitError.
 func (s *Service) evaluateInPasses(ctx context.Context, query *plan.Query, request *Request) (logql.Result, error) {
 	// A wait for memory restarts the query, so it reserves that of a pass before the first one.
 	if err := query.ReserveResult(s.config.getPassBytes()); err != nil {

@@ -51,6 +51,8 @@ type Config struct {
 	// MinRollupObjects is the number of objects that roll-ups must replace to be worth a further part of a scope. No result depends
 	// on it, so tests lower it.
 	MinRollupObjects int64
+	// MaxListedObjects, unless it is 0, lowers the number of objects from which a scope is divided. No result depends on it either.
+	MaxListedObjects int64
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.

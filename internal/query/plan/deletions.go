@@ -39,6 +39,9 @@ func (q *Query) trackWithCurrentDeletions(ctx context.Context, request snapshot.
 	if q.coordinator.GetDeletions(q.tenant).GetLastArrivalEnd() != q.deletions.GetLastArrivalEnd() {
 		return nil, errOutdatedDeletions
 	}
+	if q.view != nil {
+		return q.view.TrackSources(ctx, request)
+	}
 	return q.coordinator.snapshots.TrackSources(ctx, request)
 }
 

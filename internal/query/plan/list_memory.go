@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -82,19 +83,23 @@ func (q *Query) waitForRecordMemory(ctx context.Context, size int64) (err error)
 }
 
 func (q *Query) newObjectBudget() *snapshot.ObjectBudget {
-	manager := q.coordinator.config.Memory
-	maxCount := manager.GetOverflowCapacityBytes(memory.ListOverflow) / listedObjectBytes
+	maxCount := q.getMaxObjectCount()
 	return &snapshot.ObjectBudget{
-		Reserve: q.reserveObjects, UnaccountedCount: getUnaccountedSourceCount(manager), MaxEstimatedCount: maxCount / 2, MaxCount: maxCount,
+		Reserve: q.reserveObjects, UnaccountedCount: min(getUnaccountedSourceCount(q.coordinator.config.Memory), maxCount),
+		MaxEstimatedCount: maxCount / 2, MaxCount: maxCount,
 	}
+}
+
+func (q *Query) getMaxObjectCount() int64 {
+	config := &q.coordinator.config
+	return cmp.Or(config.MaxListedObjects, config.Memory.GetOverflowCapacityBytes(memory.ListOverflow)/listedObjectBytes)
 }
 
 // reserveObjects waits for the memory of count objects, or refuses a query for which the node can never have it.
 func (q *Query) reserveObjects(ctx context.Context, count int64) error {
-	capacityBytes := q.coordinator.config.Memory.GetOverflowCapacityBytes(memory.ListOverflow)
-	if maxCount := capacityBytes / listedObjectBytes; count > maxCount {
+	if maxCount := q.getMaxObjectCount(); count > maxCount {
 		return status.Errorf(status.InvalidArgument, "the time range has about %d objects, but a query may list %d, in %s of memory; %w",
-			count, maxCount, humanize.IBytes(uint64(capacityBytes)), errTooManyObjects)
+			count, maxCount, humanize.IBytes(uint64(maxCount*listedObjectBytes)), errTooManyObjects)
 	}
 	if count <= q.lists.maxObjectCount {
 		return nil

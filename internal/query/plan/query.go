@@ -39,6 +39,8 @@ type Query struct {
 	startTime     time.Time
 	result        *memory.Reservation
 	lists         listMemory
+	// view is set during RunWithView.
+	view *snapshot.View
 	// preempt cancels the current attempt, which then restarts.
 	preempt func()
 
@@ -135,6 +137,16 @@ func (q *Query) ReserveWorkingMemory(size int64) error {
 // RunWithCPU runs a step of the coordinator in a CPU slot.
 func (q *Query) RunWithCPU(ctx context.Context, step func(checkpoint func() error) error) error {
 	return q.coordinator.config.Scheduler.Run(ctx, q.getHeader(0).GetSlotRequest(), step)
+}
+
+// RunWithView calls work until all of its scopes, which must lie in timeRange, have had the same entries. It is for a result
+// that combines several scans of an entry, and is not safe for concurrent use.
+func (q *Query) RunWithView(ctx context.Context, timeRange model.TimeRange, work func() error) (err error) {
+	if q.view, err = q.coordinator.snapshots.OpenView(ctx, q.newSnapshotRequest(wire.Cell{TimeRange: timeRange})); err != nil {
+		return err
+	}
+	defer func() { q.view = nil }()
+	return q.view.Run(work)
 }
 
 // TrackSources takes the first snapshot of scope. A query uses one tracker at a time.

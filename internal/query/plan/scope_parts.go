@@ -41,13 +41,16 @@ func (q *Query) visitCell(ctx context.Context, cell wire.Cell, visitor ScopeVisi
 		request.ListObjects = listing.listObjects
 	}
 	tracker, err := q.trackWithCurrentDeletions(ctx, request)
-	switch {
-	case errors.Is(err, errTooManyObjects):
+	usesTotals := len(listing.periods) > 0
+	if err == nil && !usesTotals {
+		err = visitor.VisitPart(cell, tracker)
+	}
+	// A replan, too, can find too many objects.
+	if errors.Is(err, errTooManyObjects) {
 		return q.visitDividedCell(ctx, cell, visitor, err)
-	case err != nil:
+	}
+	if err != nil || !usesTotals {
 		return err
-	case len(listing.periods) == 0:
-		return visitor.VisitPart(cell, tracker)
 	}
 	covered, uncovered := listing.divideCell(tracker.GetSnapshot())
 	var outdated []model.TimeRange

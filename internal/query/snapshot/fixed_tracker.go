@@ -15,11 +15,7 @@ var ErrFixedSnapshot = errors.New("a source of a fixed snapshot has disappeared"
 func (t *Tracker) NewFixedTracker(timeRange model.TimeRange) *Tracker {
 	whole := t.GetSnapshot()
 	fixed := &Snapshot{TimeRange: timeRange, Ring: whole.Ring, Sections: map[string]*Section{}}
-	for key, section := range whole.Sections {
-		if section.Summary.TimeRange.Overlaps(timeRange) {
-			fixed.Sections[key] = section
-		}
-	}
+	whole.addSectionsTo(fixed, timeRange)
 	refuseListing := func(context.Context) (quorum.Listing, error) { return quorum.Listing{}, ErrFixedSnapshot }
 	return &Tracker{reader: t.reader, request: Request{Tenant: t.request.Tenant, List: refuseListing}, latest: fixed}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/status"
 )
 
 // ObjectBudget accounts for the memory of a list of objects.
@@ -20,6 +21,33 @@ type ObjectBudget struct {
 func (r *Request) selectsObject(object *catalog.Object) bool {
 	// Empty keys are unknown bounds.
 	return (len(object.MaxKey) == 0 || r.Keys.Overlaps(object.MinKey, object.MaxKey)) && (r.IsNeeded == nil || r.IsNeeded(object))
+}
+
+func (r *Request) newManifestError(cause error) error {
+	return status.Errorf(status.Unavailable, "reading the manifest of tenant %s: %w", r.Tenant, cause)
+}
+
+// listManifest adds the objects of manifest that r selects to sources. Its error wraps bucket.ErrNotFound if a page is deleted.
+func (r *Request) listManifest(ctx context.Context, manifest *catalog.Manifest, sources *Snapshot) (err error) {
+	isListed := false
+	if r.ListObjects != nil {
+		isListed, err = r.ListObjects(ctx, manifest, r.newObjectAdder(sources))
+	}
+	if err == nil && !isListed && r.Budget != nil {
+		var count int64
+		if count, err = r.countObjects(ctx, manifest); err == nil && count > r.Budget.UnaccountedCount {
+			if err := r.Budget.Reserve(ctx, count); err != nil {
+				return err
+			}
+		}
+	}
+	if err == nil && !isListed {
+		err = r.addObjects(ctx, manifest, sources)
+	}
+	if err != nil {
+		return r.newManifestError(err)
+	}
+	return nil
 }
 
 // countObjects returns an upper bound of the number of objects that r selects. It requires r.Budget.

@@ -16,7 +16,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
-	"ringlog/internal/status"
 )
 
 const (
@@ -56,13 +55,15 @@ type Request struct {
 	IsNeeded func(*catalog.Object) bool
 	// Resolve, if not nil, omits further objects. It may see a roll-up several times. It disregards Limit.
 	Resolve catalog.RollupResolver
-	// ListObjects, if not nil, may replace the listing of each manifest that is tried, and then also Budget. The snapshot has the
-	// objects of the last call.
+	// ListObjects, if not nil, may replace the listing of each manifest that the first snapshot tries, and then also Budget. That
+	// snapshot has the objects of the last call. A replan lists all objects, since its caller adds nothing for omitted ones.
 	ListObjects func(ctx context.Context, manifest *catalog.Manifest, addObject func(*catalog.Object) bool) (isListed bool, err error)
 	// Budget may be nil. It disregards Limit.
 	Budget *ObjectBudget
 	// hasMissedObject is set once an object of a manifest was missing. A copy of that manifest may list it too.
 	hasMissedObject bool
+	// omitsTenantObjects is set for a View, whose trackers list the manifest themselves.
+	omitsTenantObjects bool
 }
 
 // Reader takes the snapshots of one node's queries. It is safe for concurrent use.
@@ -136,24 +137,23 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	if mayLackPack {
 		return r.takeSnapshot(ctx, request)
 	}
-	var manifest *catalog.Manifest
 	if len(marks) > 0 || request.TimeRange.Min <= listing.PublishedThrough {
 		requirement := listing.Requirement
 		if len(marks) > 0 || request.hasMissedObject || !r.config.Catalog.IsRecent(request.TimeRange.Min) {
 			requirement = nil
 		}
 		maps.Copy(marks, listing.Marks)
-		if manifest, err = r.addTenantObjects(ctx, request, sources, marks, requirement); err != nil {
+		if sources.manifest, err = r.addTenantObjects(ctx, request, sources, marks, requirement); err != nil {
 			return nil, err
 		}
 		sources.Records = slices.DeleteFunc(sources.Records, func(record *quorum.ListedRecord) bool {
-			return manifest != nil && manifest.GetSourceIDs(record.Partition).Contains(record.ID)
+			return sources.isPublished(record.Partition, record.ID)
 		})
 	}
 	for _, object := range level0Objects {
-		if manifest == nil || !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
+		if !sources.isPublished(object.Partition, object.ID) {
 			key := catalog.Level0Key(object.Partition, object.ID)
-			sources.Sections[key] = &Section{Key: key, Summary: object.Section, Partition: object.Partition, Flusher: object.Flusher}
+			sources.Sections[key] = &Section{Key: key, Summary: object.Section, Partition: object.Partition, ID: object.ID, Flusher: object.Flusher}
 			sources.level0Partitions[key] = object.Partition
 		}
 	}
@@ -173,28 +173,14 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 		}
 		// A failed attempt may have added objects of another manifest.
 		clear(sources.Sections)
-		isListed := false
-		if err == nil && request.ListObjects != nil {
-			isListed, err = request.ListObjects(ctx, manifest, request.newObjectAdder(sources))
-		}
-		if err == nil && !isListed && request.Budget != nil {
-			var count int64
-			if count, err = request.countObjects(ctx, manifest); err == nil && count > request.Budget.UnaccountedCount {
-				if err := request.Budget.Reserve(ctx, count); err != nil {
-					return nil, err
-				}
-			}
-		}
-		if err == nil && !isListed {
-			err = request.addObjects(ctx, manifest, sources)
-		}
-		if errors.Is(err, bucket.ErrNotFound) && attempt < maxAttempts {
-			r.config.Catalog.Invalidate(request.Tenant)
-			continue
-		}
 		if err != nil {
-			return nil, status.Errorf(status.Unavailable, "reading the manifest of tenant %s: %w", request.Tenant, err)
+			err = request.newManifestError(err)
+		} else if !request.omitsTenantObjects {
+			err = request.listManifest(ctx, manifest, sources)
 		}
-		return manifest, nil
+		if !errors.Is(err, bucket.ErrNotFound) || attempt == maxAttempts {
+			return manifest, err
+		}
+		r.config.Catalog.Invalidate(request.Tenant)
 	}
 }

@@ -33,6 +33,7 @@ type Section struct {
 	// Object is the manifest's entry. It is nil for a level-0 object, which has the fields of its listing instead.
 	Object    *catalog.Object   `cbor:"-"`
 	Partition model.PartitionID `cbor:"-"`
+	ID        model.ID          `cbor:"-"`
 	Flusher   model.NodeID      `cbor:"-"`
 }
 
@@ -47,17 +48,24 @@ type Snapshot struct {
 	Sections map[string]*Section
 	// level0Partitions holds the partitions of the level-0 sections, by object key.
 	level0Partitions map[string]model.PartitionID
+	// manifest is nil if no published entry can lie in TimeRange.
+	manifest *catalog.Manifest
+}
+
+// isPublished reports whether the manifest of s has the entries of a record or a level-0 object.
+func (s *Snapshot) isPublished(partition model.PartitionID, id model.ID) bool {
+	return s.manifest != nil && s.manifest.GetSourceIDs(partition).Contains(id)
 }
 
 // dropNewRecords removes the records that arrived since previous. They are not needed, and without them each replan
 // has fewer records that a flush could remove, so that a slow query does not replan at every flush.
 //
-// If a section of previous is gone, a record that previous lacks may be old: s may come from replicas that have not
-// yet heard that it was flushed to that section. Then every record of the section's partition is kept, or of all
-// partitions for a tenant object. hasMovedSource reports whether a record or a section of previous is gone.
+// If a section of previous is gone and is not in the manifest, a record that previous lacks may be old: s may come from replicas
+// that have not yet heard that it was flushed to that section. Then every record of the section's partition is kept, or of all
+// partitions for a tenant object or an older manifest. hasMovedSource reports whether a record or a section of previous is gone.
 func (s *Snapshot) dropNewRecords(previous *Snapshot) (hasMovedSource bool) {
 	hasLostSection := map[model.PartitionID]bool{}
-	for key := range previous.Sections {
+	for key, section := range previous.Sections {
 		if s.Sections[key] != nil {
 			continue
 		}
@@ -65,7 +73,10 @@ func (s *Snapshot) dropNewRecords(previous *Snapshot) (hasMovedSource bool) {
 		if !isLevel0 {
 			return true
 		}
-		hasLostSection[partition] = true
+		hasLostSection[partition] = hasLostSection[partition] || !s.isPublished(partition, section.ID)
+	}
+	if previous.manifest != nil && (s.manifest == nil || s.manifest.Version() < previous.manifest.Version()) {
+		return len(hasLostSection) > 0
 	}
 	isNeeded := make(map[quorum.RecordKey]bool, len(previous.Records))
 	for _, record := range previous.Records {

@@ -31,6 +31,8 @@ func (e *StaleError) Error() string { return e.Message }
 type Tracker struct {
 	reader  *Reader
 	request Request
+	// view, if not nil, is the origin of latest, and takes the replans.
+	view *View
 
 	// mutex guards the remaining fields, and is held during a replan.
 	mutex                        sync.Mutex
@@ -47,7 +49,7 @@ func (r *Reader) TrackSources(ctx context.Context, request Request) (*Tracker, e
 	}
 	if err == nil {
 		tracker.request.TimeRange = tracker.latest.TimeRange
-		tracker.request.Limit = catalog.ListLimit{}
+		tracker.request.Limit, tracker.request.ListObjects = catalog.ListLimit{}, nil
 	}
 	return tracker, err
 }
@@ -80,6 +82,9 @@ func (t *Tracker) HandleFailure(ctx context.Context, used *Snapshot, cause error
 	if !isStale {
 		return cause
 	}
+	if t.view != nil {
+		return t.view.replaceSources(ctx, stale, used.Sections[stale.ObjectKey])
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.latest != used {
@@ -108,13 +113,16 @@ func (t *Tracker) HandleFailure(ctx context.Context, used *Snapshot, cause error
 		return err
 	}
 	if next.Sections[stale.ObjectKey] != nil {
-		config.Logger.Error("a listed object is missing", "tenant", t.request.Tenant, "key", stale.ObjectKey)
-		return status.Errorf(status.Internal, "object %s holds data in the query's range, but is missing from the bucket",
-			stale.ObjectKey)
+		return t.reportMissingObject(stale.ObjectKey)
 	}
 	if hasMovedSource := next.dropNewRecords(used); !hasMovedSource {
 		t.idleReplanCount++
 	}
 	t.latest = next
 	return nil
+}
+
+func (t *Tracker) reportMissingObject(key string) error {
+	t.reader.config.Logger.Error("a listed object is missing", "tenant", t.request.Tenant, "key", key)
+	return status.Errorf(status.Internal, "object %s holds data in the query's range, but is missing from the bucket", key)
 }

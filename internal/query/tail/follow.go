@@ -104,7 +104,7 @@ func newFollower(querier *query.Services, request logs.Request, origin Cursor, l
 	}
 	return &Follower{
 		querier: querier, request: request, origin: origin, getPageBytes: limits.GetPageBytes,
-		records: followedRecords{initial: quorum.Cursor{}, cursor: quorum.Cursor{}},
+		records: followedRecords{initial: quorum.Cursor{}, concurrent: quorum.Cursor{}, cursor: quorum.Cursor{}},
 		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}, reservation: limits.ObjectReservation},
 		duplicates: duplicateFilter{
 			history: newHistory(cmp.Or(limits.GenerationSize, generationSize)),
@@ -129,8 +129,8 @@ func Follow(ctx context.Context, querier *query.Services, request logs.Request, 
 		return nil, nil, err
 	}
 	f.progress.marks, f.progress.recordsReadAt = listing.Marks, time.UnixMicro(f.origin.OpenedAt)
-	f.records.skipListing(&listing)
-	f.progress.addReadRecords(listing.Cursor)
+	f.records.skipListing(&listing, f.progress.recordsReadAt)
+	f.progress.addReadRecords(f.records.cursor)
 	f.skipStoredObjects(ctx, &listing)
 	found, err := f.findBacklog(ctx, request)
 	if len(found) == request.Limit {

@@ -23,6 +23,9 @@ const clockTolerance = 5 * time.Second
 type followedRecords struct {
 	// initial holds the records that precede the Follower.
 	initial quorum.Cursor
+	// concurrent holds the other records of the first listing, which were not replicated. The search for the first entries may
+	// have missed them. They get no startTolerance, since their pushes began before the Follower on any clock.
+	concurrent quorum.Cursor
 	// startTolerance is clockTolerance if initial was listed, and otherwise 0.
 	startTolerance time.Duration
 	// cursor and listedAt are those of the last listing whose replicated records were all read.
@@ -34,11 +37,22 @@ type followedRecords struct {
 	withheld map[quorum.RecordKey]time.Time
 }
 
-func (r *followedRecords) skipListing(listing *quorum.Listing) {
-	r.cursor = listing.Cursor
+// skipListing takes the replicated records of the first listing as read, and withholds the others.
+func (r *followedRecords) skipListing(listing *quorum.Listing, listedAt time.Time) {
+	r.withheld = map[quorum.RecordKey]time.Time{}
 	for _, record := range listing.Records {
-		addRecordID(r.initial, record.GetKey())
+		if record.IsReplicated() {
+			addRecordID(r.initial, record.GetKey())
+		} else {
+			addRecordID(r.concurrent, record.GetKey())
+			r.withheld[record.GetKey()] = listedAt
+		}
 	}
+	r.finishListing(listing.Cursor, listedAt)
+}
+
+func (r *followedRecords) isConcurrent(record *quorum.ListedRecord) bool {
+	return r.concurrent[record.Partition].Contains(record.ID)
 }
 
 // ReadRecords passes the entries of the records that it has not read before to visit. After an error that is neither final
@@ -145,12 +159,17 @@ func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan
 		index  int
 		weight int64
 	}
-	open := map[model.PartitionID]*openBatch{}
+	type batchKey struct {
+		partition    model.PartitionID
+		isConcurrent bool
+	}
+	open := map[batchKey]*openBatch{}
 	for _, record := range unread {
-		source, current := plan.Source{Record: record}, open[record.Partition]
+		key := batchKey{record.Partition, r.isConcurrent(record)}
+		source, current := plan.Source{Record: record}, open[key]
 		if current == nil || current.weight+source.GetWeight() > maxBatchBytes {
 			current = &openBatch{index: len(batches)}
-			open[record.Partition] = current
+			open[key] = current
 			batches = append(batches, nil)
 		}
 		batches[current.index] = append(batches[current.index], source)
@@ -161,11 +180,13 @@ func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan
 
 // readBatches reads batches concurrently, and visits those that it could read in their order.
 func (f *Follower) readBatches(ctx context.Context, batches [][]plan.Source, visit Visitor) error {
-	filter := f.getFilter()
-	filter.Start -= f.records.startTolerance.Microseconds()
 	pages, failures := make([]logs.ArrivalPage, len(batches)), make([]error, len(batches))
 	var group sync.WaitGroup
 	for index, sources := range batches {
+		filter := f.getFilter()
+		if !f.records.isConcurrent(sources[0].Record) {
+			filter.Start -= f.records.startTolerance.Microseconds()
+		}
 		group.Go(func() {
 			defer recovery.RecoverTo(&failures[index])
 			pages[index], failures[index] = f.querier.Logs.ReadSources(ctx, f.request, filter, sources)

@@ -1,0 +1,18 @@
+# The range functions and passes of one query saw different snapshots
+
+**Found by** a developer (a model), and reproduced by an independent tester (a model), on known bugs.
+
+**How it showed.** Beside pushes, 48 of 83 ratios that are 1 in every state lay between 0.2 and 1.1.
+
+**Cause.** Each leaf, pass and part listed the replicas itself, and each had its own cutoff of the retention.
+
+**Fix.** Such a query opens a `snapshot.View`: one listing and one manifest, from which all its trackers select. A shared first snapshot alone is not enough, because the object that replaces a record
+also has later entries. So a replan restarts the whole query. A filter on arrivals was rejected: summaries and roll-ups have none, and a push can be stored long after its arrival.
+
+A restart must not meet new records each time. A replan already dropped them, except in a partition that had lost a level-0 section. It now drops those too if the new manifest names that section, and keeps
+all if the manifest is older than the previous one.
+
+**Cost.** A query with several range functions or passes starts again if a record of its listing is flushed before its last scan: typically once if it runs for seconds on a large tenant. A query with one
+range function is unchanged.
+
+**Test.** `TestRangeFunctionsAndPassesSeeOneSnapshot` pushes after each listing, and moves the data under the query.
