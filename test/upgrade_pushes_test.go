@@ -42,8 +42,12 @@ func (e *fixtureEntry) UnmarshalJSON(data []byte) error {
 }
 
 func readFixtureTenants(t *testing.T, directory string) map[string]*fixtureTenant {
+	return readMatchingPushes(t, filepath.Join(directory, "pushes/*/*.json"))
+}
+
+func readMatchingPushes(t *testing.T, pattern string) map[string]*fixtureTenant {
 	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(directory, "pushes/*/*.json"))
+	paths, err := filepath.Glob(pattern)
 	requireNoError(t, err)
 	tenants := map[string]*fixtureTenant{}
 	for _, path := range paths {

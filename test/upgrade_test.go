@@ -29,14 +29,21 @@ import (
 	"ringlog/internal/localcluster/clustertest"
 )
 
-// startFixtureCluster starts a cluster on the bucket and the data directories that testdata/write-fixture wrote.
-func startFixtureCluster(t *testing.T, archivePath string, isBound bool) (cluster testCluster, directory string) {
+func extractFixture(t *testing.T, archivePath string) (directory string) {
 	t.Helper()
 	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
 	defer archive.Close()
 	directory = t.TempDir()
 	requireNoError(t, os.CopyFS(directory, archive))
+	return directory
+}
+
+// startFixtureCluster starts a cluster on the bucket and the data directories that testdata/write-fixture wrote.
+func startFixtureCluster(t *testing.T, archivePath string, isBound bool) (cluster testCluster, directory string) {
+	t.Helper()
+	directory = extractFixture(t, archivePath)
+	var err error
 	config := localcluster.Config{
 		Executable: getBinaryPath(t), DataDirectory: directory, NodeCount: 3, ConfigFile: filepath.Join(directory, "limits.yaml"),
 	}
@@ -116,22 +123,22 @@ func replaceRecordedPorts(t *testing.T, external *localcluster.ExternalBucket, b
 
 func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
-	requireFixtureOpensWhole(t, "testdata/version1.zip", false)
+	requireFixtureOpensWhole(t, "testdata/version1.zip", false, 0)
 }
 
 func TestDataOfTheSecondReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
-	requireFixtureOpensWhole(t, "testdata/version2.zip", true)
+	requireFixtureOpensWhole(t, "testdata/version2.zip", true, 0)
 }
 
 func TestDataOfTheThirdReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
-	requireFixtureOpensWhole(t, "testdata/version3.zip", true, "checked", "deferred", "joined", "paged", "varied")
+	requireFixtureOpensWhole(t, "testdata/version3.zip", true, 0, "checked", "deferred", "joined", "paged", "varied")
 }
 
 // requireFixtureOpensWhole reads a fixture as the release left it, after a resend and a flush, and after a compaction.
-// pushTenants lists its tenants of testdata/write-pushes.
-func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool, pushTenants ...string) {
+// pushTenants lists its tenants of testdata/write-pushes, and otherEntryCount counts the entries that only later releases add.
+func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool, otherEntryCount int64, pushTenants ...string) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
@@ -172,7 +179,7 @@ func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool, pu
 		return cluster.getClient(t, 0, "deferred").get("labels", timeRange...).statusCode != http.StatusServiceUnavailable
 	})
 	requireContent(0)
-	entryCount := int64(81)
+	entryCount := 81 + otherEntryCount
 	for id, tenant := range tenants {
 		tenant.resendPushes(cluster.getClient(t, 2, id))
 		entryCount += int64(len(tenant.entries))
