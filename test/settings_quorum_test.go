@@ -101,12 +101,14 @@ func TestRingChangeWithUnreadableSettingsFailsNoRequest(t *testing.T) {
 	cluster.runAdmin(t, "remove-node", "node-1", "--wait").requireExit(0)
 }
 
-func TestReadsWaitForTheConfirmationOfRepairedTokens(t *testing.T) {
+func TestNoStoredTokenWorksUntilRepairedTokensAreConfirmed(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
-	operator := cluster.getClient(t, 0, "")
+	const fileCredential = "operator-token-from-file"
+	arguments := []string{"--auth=token", "--operator-token-file", writeTemporaryFile(t, "token", fileCredential)}
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: arguments})
+	operator := cluster.getClient(t, 0, "").withToken(testToken{Credential: fileCredential})
 	token, operatorToken := operator.createToken("acme", "read", "write"), operator.createToken("", "operator")
-	operatorFlag, client := "--token="+operatorToken.Credential, cluster.getClient(t, 1, "").withToken(token)
+	operatorFlag, client := "--token="+fileCredential, cluster.getClient(t, 1, "").withToken(token)
 	store, err := bucket.Open(bucket.Config{URL: cluster.BucketURL, CredentialsFile: cluster.CredentialsFile})
 	requireNoError(t, err)
 	requireNoError(t, store.Delete(t.Context(), "settings/root.json"))
@@ -114,11 +116,14 @@ func TestReadsWaitForTheConfirmationOfRepairedTokens(t *testing.T) {
 		requireExit(0, "The authentication mode is token", "ringlog admin token confirm", "no node has confirmed")
 
 	waitUntil(t, "the node has read the repair", func() bool { return client.get("labels").statusCode != http.StatusOK })
+	cluster.runAdmin(t, "--token="+operatorToken.Credential, "token", "confirm").requireExit(1, "--operator-token-file")
+	pushed := newStream(labels{"app": "a"}, baseTime, "line")
 	client.get("labels").requireStatus(http.StatusServiceUnavailable, "ringlog admin token confirm")
-	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
+	client.sendJSONPush(encodeJSONPush(pushed)).requireStatus(http.StatusServiceUnavailable, "ringlog admin token confirm")
 	listed := cluster.runAdmin(t, operatorFlag, "token", "list", "--tenant", "acme")
 	listed.requireExit(0, token.ID)
 	requireEqual(t, false, strings.Contains(listed.stdout, operatorToken.ID))
 	cluster.runAdmin(t, operatorFlag, "token", "confirm").requireExit(0)
+	client.push(pushed)
 	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
 }

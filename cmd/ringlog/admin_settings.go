@@ -17,7 +17,7 @@ import (
 	"ringlog/internal/wait"
 )
 
-// settingsRegistry is implemented by *tenant.Registry on the bucket, and by *admin.Client through a node.
+// settingsRegistry is implemented by bucketRegistry on the bucket, and by *admin.Client through a node.
 type settingsRegistry interface {
 	CreateTokens(ctx context.Context, requests []tenant.TokenRequest) ([]tenant.CreatedToken, error)
 	ConfirmTokens(ctx context.Context) error
@@ -55,7 +55,7 @@ func (f *adminFlags) adaptRegistryCommand(run registryCommand, isReadOnly bool) 
 		registry := tenant.NewRegistry(store)
 		registry.CheckConversion = func(storedFormat int) error { return checkEarlierReleaseStopped(command, store, storedFormat) }
 		registry.SetExpiryReader(catalog.NewStore(catalog.Config{Bucket: store}).ReadExpiries)
-		return run(command, registry, arguments)
+		return run(command, bucketRegistry{registry, store, command.CommandPath()}, arguments)
 	})
 }
 

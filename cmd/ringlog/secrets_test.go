@@ -29,8 +29,8 @@ func TestErrorsContainNoSecret(t *testing.T) {
 	const secret = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
 	const token = "ringlog_0123456789abcdef_" + secret
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.Contains(request.URL.Path, token) {
-			http.Error(writer, "unknown path "+request.URL.Path, http.StatusNotFound)
+		if request.URL.Path == "/admin/tokens/0123456789abcdef" {
+			http.Error(writer, "unknown token "+token, http.StatusNotFound)
 		} else if user, password, _ := request.BasicAuth(); user != secret && password != secret {
 			t.Errorf("%s has no credentials", request.URL.Path)
 		}

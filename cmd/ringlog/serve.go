@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/query/control"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/redact"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/sched"
@@ -34,7 +35,7 @@ func newServeCommand() *cobra.Command {
 			"    --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=eu-west-1'",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			config.Logger = slog.New(slog.NewTextHandler(redact.TokenWriter{Output: command.ErrOrStderr()}, &slog.HandlerOptions{Level: logLevel}))
 			if !command.Flags().Changed("zone") && httpserver.IsLoopback(config.RPCAddress) {
 				config.Zone = "default"
 			}

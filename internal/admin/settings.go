@@ -54,7 +54,7 @@ func (c *Client) ReadAuthStatus(ctx context.Context) (tenant.AuthStatus, error) 
 
 // ConfirmTokens is tenant.Registry.ConfirmTokens.
 func (c *Client) ConfirmTokens(ctx context.Context) error {
-	_, err := c.send(ctx, http.MethodPost, "/tokens/confirm", nil, nil)
+	_, err := changeSettings[noContent](ctx, c, http.MethodPost, "/tokens/confirm", nil, nil)
 	return err
 }
 

@@ -134,11 +134,6 @@ func (a *Access) authenticateTenant(request *http.Request, scope tenant.Scope) (
 			return "", status.Errorf(status.PermissionDenied, "the token does not belong to tenant %q", claimedTenant)
 		}
 	}
-	if scope != tenant.ScopeWrite && a.CheckTokensConfirmed != nil {
-		if err := a.CheckTokensConfirmed(); err != nil {
-			return "", err
-		}
-	}
 	return token.Tenant, nil
 }
 
@@ -170,6 +165,9 @@ func (a *Access) verifyScope(ctx context.Context, credential string, scope tenan
 	token, err := a.VerifyToken(ctx, credential)
 	if err == nil && !token.HasScope(scope) {
 		err = status.Errorf(status.PermissionDenied, "the token does not have the scope %s", scope)
+	}
+	if err == nil && a.CheckTokensConfirmed != nil {
+		err = a.CheckTokensConfirmed()
 	}
 	return token, err
 }

@@ -2,11 +2,10 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
-	"strings"
 
 	"ringlog/internal/audit"
 	"ringlog/internal/status"
@@ -49,11 +48,10 @@ func (s *server) serveTokenCreation(writer http.ResponseWriter, request *http.Re
 	if err := decodeTokenRequests(body, "object", &requests[0]); err != nil {
 		return err
 	}
-	created, err := s.Committer.CreateTokens(request.Context(), requests)
+	created, err := s.createTokens(request.Context(), requests)
 	if err != nil {
 		return err
 	}
-	audit.Describe(request.Context(), created[0].Tenant, "%s", describeToken(created[0].Token))
 	return writeJSON(writer, request, created[0])
 }
 
@@ -62,32 +60,28 @@ func (s *server) serveBulkTokenCreation(writer http.ResponseWriter, request *htt
 	if err := decodeTokenRequests(body, "array of objects", &requests); err != nil {
 		return err
 	}
-	created, err := s.Committer.CreateTokens(request.Context(), requests)
+	created, err := s.createTokens(request.Context(), requests)
 	if err != nil {
 		return err
 	}
-	texts, details := map[string][]string{}, map[string]string{}
-	for _, token := range created {
-		texts[token.Tenant] = append(texts[token.Tenant], describeToken(token.Token))
-	}
-	for id := range texts {
-		details[id] = strings.Join(texts[id], " ")
-	}
-	audit.Describe(request.Context(), "", "count=%d without_tenant=[%s]", len(created), details[""])
-	audit.DescribeTenants(request.Context(), details)
 	return writeJSON(writer, request, created)
 }
 
-func describeToken(token tenant.Token) string {
-	return fmt.Sprintf("id=%s scopes=%s", token.ID, token.Scopes)
+// createTokens returns the credentials only once the bucket has their audit entry, so that no usable token lacks one.
+func (s *server) createTokens(ctx context.Context, requests []tenant.TokenRequest) ([]tenant.CreatedToken, error) {
+	created, err := s.Committer.CreateTokens(ctx, requests)
+	if err != nil {
+		return nil, err
+	}
+	audit.DescribeCreatedTokens(ctx, created)
+	return created, saveAuditEntry(ctx)
 }
 
 func (s *server) serveTokenRevocation(writer http.ResponseWriter, request *http.Request) error {
-	id := request.PathValue("id")
+	id := tenant.ResolveTokenID(request.PathValue("id"))
 	if err := s.Tenants.RevokeToken(request.Context(), id); err != nil {
 		return err
 	}
-	revoked := s.Tenants.GetToken(id)
-	audit.Describe(request.Context(), revoked.Tenant, "%s", describeToken(revoked))
+	audit.DescribeToken(request.Context(), s.Tenants.GetToken(id))
 	return s.announceChange(writer, request)
 }

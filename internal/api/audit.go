@@ -1,14 +1,21 @@
 package api
 
 import (
+	"context"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"ringlog/internal/audit"
+	"ringlog/internal/redact"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 )
+
+// auditSaveTimeout bounds how long an outage of the bucket delays the response to an operator.
+const auditSaveTimeout = time.Second
 
 // maintenanceRoutes change no setting and no answer, and scripts call them often. They are not audited.
 var maintenanceRoutes = []string{
@@ -25,16 +32,42 @@ func (s *server) auditChange(request *http.Request, tenantID string, serve func(
 	isOperator := tenantID == ""
 	if isOperator {
 		entry.Action = request.Method + " " + request.URL.RequestURI()
+		if s.Access.ReadOperatorToken != nil {
+			secret := s.Access.ReadOperatorToken()
+			entry.Action = redact.Secret(redact.Secret(entry.Action, secret), url.PathEscape(secret))
+		}
 		if strings.HasPrefix(request.URL.Path, "/admin/tenants/") {
 			entry.Tenant = request.PathValue("id")
 		}
 	}
-	err := serve(request.WithContext(audit.WithEntry(request.Context(), &entry)))
+	isAdded := false
+	ctx := context.WithValue(audit.WithEntry(request.Context(), &entry), saveEntryKey{}, func() error {
+		isAdded = true
+		return s.Audit.SaveEntry(request.Context(), entry)
+	})
+	err := serve(request.WithContext(ctx))
 	if err != nil {
 		entry.Status = int(status.GetCode(err))
 	}
-	s.Audit.AddEntry(request.Context(), entry, isOperator)
+	switch {
+	case isAdded:
+	case isOperator:
+		// net/http sends a short response only when the handler returns.
+		ctx, cancel := context.WithTimeout(ctx, auditSaveTimeout)
+		defer cancel()
+		_ = s.Audit.SaveEntry(ctx, entry) // audit.Log.Run repeats the save.
+	default:
+		s.Audit.AddEntry(ctx, entry, false)
+	}
 	return err
+}
+
+type saveEntryKey struct{}
+
+// saveAuditEntry stores the entry of an operator's successful request in the bucket. The handler must not describe it further.
+func saveAuditEntry(ctx context.Context) error {
+	save, _ := ctx.Value(saveEntryKey{}).(func() error)
+	return save()
 }
 
 func (s *server) auditTenantChanges(serve tenantHandler) tenantHandler {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"ringlog/internal/redact"
 	"ringlog/internal/status"
 )
 
@@ -33,6 +34,7 @@ func prepareErrorResponse(header http.Header, err error) int {
 // WriteError writes err as the response to request, in the format of the endpoint's protocol. It needs no route, so that a
 // request that is refused before it reaches one gets the same format.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
+	err = redact.Error(err)
 	switch path := request.URL.Path; {
 	case path == otlpPath, path == defaultOTLPPath:
 		writeOTLPError(writer, request, err)

@@ -1,5 +1,5 @@
-// Package audit records who changed what. A node writes each entry to its log at once, and to the bucket in the background,
-// so that an operator's request, which may be a repair, never waits for the bucket.
+// Package audit records who changed what. A node writes each entry to its log at once, and a tenant's to the bucket in the
+// background. An operator's request, which may be a repair, waits only briefly for the bucket, unless it returns a new token.
 package audit
 
 import (
@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"ringlog/internal/redact"
 )
 
 // maxTextBytes bounds each field that a client can influence.
@@ -17,7 +19,7 @@ type Entry struct {
 	// Time is the end of the request.
 	Time time.Time `json:"time"`
 	Node string    `json:"node"`
-	// Actor is "token:ID", "operator-token-file", or "anonymous" where no token is required.
+	// Actor is "token:ID", "operator-token-file", "bucket-credentials" for a command with --bucket, or "anonymous" where no token is required.
 	Actor         string `json:"actor"`
 	RemoteAddress string `json:"remote_address"`
 	// Tenant is set if the request concerns one tenant.
@@ -62,5 +64,7 @@ func DescribeTenants(ctx context.Context, detailsByTenant map[string]string) {
 	}
 }
 
-// truncateText returns a copy, since text may alias a much larger request.
-func truncateText(text string) string { return strings.Clone(text[:min(len(text), maxTextBytes)]) }
+// truncateText also redacts a misplaced token. It returns a copy, since text may alias a much larger request.
+func truncateText(text string) string {
+	return strings.Clone(redact.Tokens(text[:min(len(text), maxTextBytes)]))
+}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -11,11 +12,12 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
 
 const (
-	// An operator's entry is saved after operatorSaveDelay. Those of tenants wait for saveInterval, which bounds their objects.
+	// An operator's entry that SaveEntry has not saved follows after operatorSaveDelay. Those of tenants wait for saveInterval, which bounds their objects.
 	operatorSaveDelay = time.Second
 	saveInterval      = time.Minute
 	// lastSaveTimeout bounds how long an outage of the bucket delays a stop.
@@ -57,13 +59,13 @@ func New(config Config) *Log {
 }
 
 // AddEntry sets the Time and the Node of entry, and records it. It does not wait for the bucket.
-func (l *Log) AddEntry(ctx context.Context, entry Entry, isOperator bool) {
+func (l *Log) AddEntry(ctx context.Context, entry Entry, isOperator bool) (isQueued bool) {
 	entry.Time, entry.Node = l.config.Now().UTC(), string(l.config.NodeID)
 	entry.Tenant, entry.Action, entry.Details = truncateText(entry.Tenant), truncateText(entry.Action), truncateText(entry.Details)
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	record.Add("actor", entry.Actor, "remote_address", entry.RemoteAddress, "tenant", entry.Tenant, "action", entry.Action,
 		"details", entry.Details, "status", entry.Status)
-	if !l.enqueueEntry(entry, isOperator) {
+	if isQueued = l.enqueueEntry(entry, isOperator); !isQueued {
 		record.Add("omitted_from_bucket", true)
 	}
 	// Unlike the logger, the handler ignores --log-level. A failure of the log cannot be reported.
@@ -71,6 +73,19 @@ func (l *Log) AddEntry(ctx context.Context, entry Entry, isOperator bool) {
 	if isOperator {
 		l.saveRequests.Notify()
 	}
+	return isQueued
+}
+
+// SaveEntry is AddEntry for an operator's change, and returns nil once the bucket has entry.
+func (l *Log) SaveEntry(ctx context.Context, entry Entry) error {
+	err := errors.New("too many entries are unsaved")
+	if l.AddEntry(ctx, entry, true) {
+		err = l.SaveEntries(ctx)
+	}
+	if err != nil {
+		return status.Errorf(status.Unavailable, "the change is stored, but its audit entry is not: %w", err)
+	}
+	return nil
 }
 
 func (l *Log) enqueueEntry(entry Entry, isOperator bool) (hasRoom bool) {

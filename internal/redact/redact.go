@@ -1,7 +1,8 @@
-// Package redact removes secrets from the text of error messages.
+// Package redact removes secrets from the text of error messages and logs.
 package redact
 
 import (
+	"io"
 	"regexp"
 	"strings"
 )
@@ -10,8 +11,8 @@ const placeholder = "xxxxx"
 
 var (
 	schemePattern = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://`)
-	// tokenPattern matches the credential of tenant.Registry.CreateToken. Its group is the prefix and the token ID.
-	tokenPattern = regexp.MustCompile(`(ringlog_[^_\s]+_)[A-Z2-7]{26,}`)
+	// tokenPattern matches the credential of tenant.Registry.CreateToken. The second form may be truncated. The groups are the token ID.
+	tokenPattern = regexp.MustCompile(`ringlog_(?:([^_\s]+)_[A-Z2-7]{26,}|([0-9a-f]{16})_[A-Z2-7]+)`)
 )
 
 // URL returns text without its user information, query and fragment. text need not be a valid URL: unlike
@@ -33,4 +34,35 @@ func URL(text string) string {
 }
 
 // Tokens returns text without the secret part of each access token in it.
-func Tokens(text string) string { return tokenPattern.ReplaceAllString(text, "${1}"+placeholder) }
+func Tokens(text string) string {
+	return tokenPattern.ReplaceAllString(text, "ringlog_${1}${2}_"+placeholder)
+}
+
+// TokenWriter applies Tokens to each write, which must hold whole log records.
+type TokenWriter struct{ Output io.Writer }
+
+func (w TokenWriter) Write(record []byte) (int, error) {
+	if _, err := io.WriteString(w.Output, Tokens(string(record))); err != nil {
+		return 0, err
+	}
+	return len(record), nil
+}
+
+// Error returns an error that wraps err, and has its text after Tokens.
+func Error(err error) error { return redactedError{err, Tokens(err.Error())} }
+
+type redactedError struct {
+	cause error
+	text  string
+}
+
+func (e redactedError) Error() string { return e.text }
+func (e redactedError) Unwrap() error { return e.cause }
+
+// Secret returns text without secret, which may be empty.
+func Secret(text, secret string) string {
+	if secret == "" {
+		return text
+	}
+	return strings.ReplaceAll(text, secret, placeholder)
+}

@@ -4,80 +4,163 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
+// In the changeHistory, these precede the ID of a request that RemoveExpiredRequests has removed, or RestartDeleteRequests has extended.
+const (
+	forgottenSettingPrefix = "delete_request_forgotten_"
+	restartedSettingPrefix = "delete_request_restarted_"
+)
+
+func (c *registryContent) hasRecordedChange(tenant, name string) bool {
+	return c.pages[getPageIndex(tenant)].Changes.Versions[tenant+"/"+name] != 0
+}
+
 // mergeLifecycle returns the requests of both, each in its later stage, and the stricter state.
-func (l Lifecycle) mergeLifecycle(other Lifecycle) Lifecycle {
+func (l Lifecycle) mergeLifecycle(later Lifecycle) Lifecycle {
 	if l.State == StateDeleted {
 		return l
 	}
-	if other.State == StateDeleted {
-		return other
+	if later.State == StateDeleted {
+		return later
 	}
-	merged := Lifecycle{cmp.Or(l.State, other.State), slices.Clone(l.DeleteRequests)}
-	for _, request := range other.DeleteRequests {
+	merged := Lifecycle{cmp.Or(l.State, later.State), slices.Clone(l.DeleteRequests)}
+	for _, request := range later.DeleteRequests {
 		if index := merged.findRequest(request.ID); index < 0 {
 			merged.DeleteRequests = append(merged.DeleteRequests, request)
 		} else if request.IsIrrevocable {
 			merged.DeleteRequests[index] = request
+		} else {
+			merged.DeleteRequests[index].End = request.End // A repetition may have extended it.
 		}
 	}
 	return merged
 }
 
-// ReadLifecycles reads the lifecycle of every tenant that is not active or has a delete request.
-func (r *Registry) ReadLifecycles(ctx context.Context) (map[string]Lifecycle, error) {
-	if err := r.Refresh(ctx); err != nil {
-		return nil, err
+// ListTenantsWithNewOwner returns the tenants that were deleted, or resumed after a deletion, between earlier and r, both as last read.
+func (r *Registry) ListTenantsWithNewOwner(earlier *Registry) (tenants []string) {
+	for tenant, lifecycle := range r.content.Load().selectLifecycles(func(DeleteRequest) bool { return true }) {
+		previous := earlier.GetLifecycle(tenant)
+		if lifecycle.GetTenantDeletionID() != previous.GetTenantDeletionID() || previous.State == StateDeleted && lifecycle.State != StateDeleted {
+			tenants = append(tenants, tenant)
+		}
 	}
-	content, lifecycles := r.content.Load(), map[string]Lifecycle{}
-	if !content.root.Exists() {
-		return nil, errors.New("there is no object " + rootKey)
-	}
-	for index := range content.pages {
-		maps.Copy(lifecycles, content.pages[index].Lifecycles)
-	}
-	return lifecycles, nil
+	return tenants
 }
 
-// ReapplyLifecycles adds later, a result of ReadLifecycles that is newer than these restored settings. A request that was
-// cancelable here, and that later lacks, was canceled.
-func (r *Registry) ReapplyLifecycles(ctx context.Context, later map[string]Lifecycle) error {
-	isCancelable := func(request DeleteRequest) bool { return !request.IsIrrevocable }
-	return r.update(ctx, func(t *transaction) error {
-		for tenant, restored := range t.selectLifecycles(isCancelable) {
-			t.setLifecycle(tenant, Lifecycle{restored.State, slices.DeleteFunc(slices.Clone(restored.DeleteRequests), isCancelable)})
-		}
-		for tenant, lifecycle := range later {
-			restored := t.getLifecycle(tenant)
-			// The tenant was deleted and resumed since, so its restored tokens, overrides and rules are those of the ID's previous owner.
-			if requests := lifecycle.DeleteRequests; lifecycle.GetTenantDeletionID() != "" && restored.findRequest(requests[0].ID) < 0 {
-				lifecycle = newDeletedLifecycle(requests[0])
+// LaterSettings is the settings of a backup, and a later version of them.
+type LaterSettings struct{ backup, later *registryContent }
+
+// NewLaterSettings returns an error unless later is at least as new as backup, both as last read. A move or a restore changes the
+// cluster's ID. Without isSameCluster, later must therefore have all tokens of backup, and one of those or isDescendant must prove
+// its origin.
+func NewLaterSettings(backup, later *Registry, isSameCluster, isDescendant bool) (*LaterSettings, error) {
+	s := &LaterSettings{backup.content.Load(), later.content.Load()}
+	if !s.later.root.Exists() {
+		return nil, errors.New("there is no object " + rootKey)
+	}
+	for index := 0; index < pageCount && !isSameCluster; index++ {
+		for id := range s.backup.pages[index].Tokens {
+			if _, isDescendant = s.later.findToken(id); !isDescendant {
+				return nil, fmt.Errorf("it belongs to another cluster, which lacks the backup's token %s", id)
 			}
-			t.setLifecycle(tenant, restored.mergeLifecycle(lifecycle))
-			if lifecycle.State == StateDeleted {
-				t.removeTenantSettings(tenant, lifecycle.DeleteRequests[0].Created)
+		}
+	}
+	if !isSameCluster && !isDescendant {
+		return nil, errors.New("it belongs to another cluster, and nothing shows a move or a restore from that of the backup")
+	}
+	if s.later.root.Version < s.backup.root.Version {
+		return nil, fmt.Errorf("it is older than the backup: its settings have version %d, and the backup's %d", s.later.root.Version, s.backup.root.Version)
+	}
+	return s, nil
+}
+
+// wasCanceled reports whether the later settings lack request, one of the backup, because tenant has canceled it.
+func (s *LaterSettings) wasCanceled(tenant string, request DeleteRequest) bool {
+	isForgotten := s.later.hasRecordedChange(tenant, forgottenSettingPrefix+request.ID)
+	return !request.IsIrrevocable && !isForgotten && s.later.getLifecycle(tenant).findRequest(request.ID) < 0 &&
+		s.later.checkUnchangedSince(s.backup.root.Version, tenant, cancellationSetting) != nil
+}
+
+// MayLackRequest reports whether tenant, unless it is deleted anyway, may have made a delete request after the backup that the later
+// settings have forgotten. age is the time between both.
+func (s *LaterSettings) MayLackRequest(tenant string, age time.Duration) bool {
+	backup, later := s.backup.getLifecycle(tenant), s.later.getLifecycle(tenant)
+	if deletionID := later.GetTenantDeletionID(); backup.State == StateDeleted || deletionID != "" && deletionID != backup.GetTenantDeletionID() {
+		return false
+	}
+	for setting, version := range s.later.pages[getPageIndex(tenant)].Changes.Versions {
+		if id, isForgotten := strings.CutPrefix(setting, tenant+"/"+forgottenSettingPrefix); isForgotten && version > s.backup.root.Version && backup.findRequest(id) < 0 {
+			return true
+		}
+	}
+	// That record may be evicted, and earlier releases write none. Under the later retention, the lines of a forgotten request have expired.
+	laterPeriod := s.later.getRetentionPolicy(tenant).getLongestPeriod()
+	return age-requestGracePeriod > laterPeriod && s.backup.getRetentionPolicy(tenant).getLongestPeriod() > laterPeriod
+}
+
+// ReapplyDeletions adds the delete requests, cancellations, states and revocations of s to these settings, which are restored from its backup.
+func (r *Registry) ReapplyDeletions(ctx context.Context, s *LaterSettings) error {
+	return r.update(ctx, func(t *transaction) error {
+		for tenant, restored := range t.selectLifecycles(func(request DeleteRequest) bool { return !request.IsIrrevocable }) {
+			wasCanceled := func(request DeleteRequest) bool { return s.wasCanceled(tenant, request) }
+			t.setLifecycle(tenant, Lifecycle{restored.State, slices.DeleteFunc(slices.Clone(restored.DeleteRequests), wasCanceled)})
+		}
+		for index := range s.later.pages {
+			for id, token := range s.later.pages[index].Tokens {
+				if restored, exists := t.findToken(id); exists && restored.Revoked.IsZero() && !token.Revoked.IsZero() {
+					t.editPage(getPageIndex(id)).Tokens[id] = token
+				}
+			}
+			for tenant, lifecycle := range s.later.pages[index].Lifecycles {
+				t.reapplyLifecycle(tenant, lifecycle)
 			}
 		}
 		return nil
 	})
+}
+
+func (t *transaction) reapplyLifecycle(tenant string, later Lifecycle) {
+	restored := t.getLifecycle(tenant)
+	// The tenant was deleted and resumed since, so its restored tokens, overrides and rules are those of the ID's previous owner.
+	if requests := later.DeleteRequests; later.GetTenantDeletionID() != "" && restored.findRequest(requests[0].ID) < 0 {
+		later = newDeletedLifecycle(requests[0])
+	}
+	t.setLifecycle(tenant, restored.mergeLifecycle(later))
+	if later.State == StateDeleted {
+		t.removeTenantSettings(tenant, later.DeleteRequests[0].Created)
+	}
 }
 
 // RestartDeleteRequests prepares restored settings. A copy may have objects from before the removal of a processed request, so
-// that is processed again. A cancelable request may have been canceled since, so its cancel period starts again at now,
-// for up to defaultCancelPeriod.
+// that is processed again. A cancelable request may have been canceled since, so the tenant's cancel period starts again at now.
 func (r *Registry) RestartDeleteRequests(ctx context.Context, now time.Time) error {
 	return r.update(ctx, func(t *transaction) error {
-		t.editRequests(func(request DeleteRequest) bool { return !request.isRunning() }, func(request *DeleteRequest) {
-			request.IsProcessed = false
-			end := now.Add(min(request.CancelableUntil.Sub(request.Created), defaultCancelPeriod)).UTC()
-			if !request.IsIrrevocable && end.After(request.CancelableUntil) {
-				request.CancelableUntil = end
+		t.editRequests(func(request DeleteRequest) bool { return request.IsProcessed }, func(request *DeleteRequest) { request.IsProcessed = false })
+		for tenant, lifecycle := range t.selectLifecycles(func(request DeleteRequest) bool { return !request.IsIrrevocable }) {
+			requests := slices.Clone(lifecycle.DeleteRequests)
+			for index, request := range requests {
+				if end := now.Add(t.getCancelPeriod(tenant, request)).UTC(); !request.IsIrrevocable && end.After(request.CancelableUntil) {
+					requests[index].CancelableUntil = end
+					t.recordChange(tenant, restartedSettingPrefix+request.ID)
+				}
 			}
-		})
+			t.setLifecycle(tenant, Lifecycle{lifecycle.State, requests})
+		}
 		return nil
 	})
+}
+
+// getCancelPeriod returns the cancel period of tenant without the nodes' files. request shows theirs, unless an earlier restore has
+// added the age of its backup.
+func (c *registryContent) getCancelPeriod(tenant string, request DeleteRequest) time.Duration {
+	period := request.CancelableUntil.Sub(request.Created)
+	if c.hasRecordedChange(tenant, restartedSettingPrefix+request.ID) {
+		return min(period, cmp.Or(time.Duration(c.getOverrides(tenant).DeleteCancelPeriod), defaultCancelPeriod))
+	}
+	return period
 }

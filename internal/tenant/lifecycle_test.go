@@ -135,14 +135,12 @@ func TestRestoredSettingsReapplyLaterDeletionsAndCancellations(t *testing.T) {
 	later := addRequest(t, original, "acme", `{a="3"}`)
 	requireNoError(t, original.DeleteTenant(ctx, "other", requestTime, true))
 
-	restored := newTestStore(t, copied, "")
+	laterSettings, restored := readLaterSettings(t, copied, objects), newTestStore(t, copied, "")
 	requireNoError(t, restored.RestartDeleteRequests(ctx, requestTime.Add(9*defaultCancelPeriod)))
 	requests := startErasure(t, restored, 10*defaultCancelPeriod).Tenants["acme"].DeleteRequests
 	checkEqual(t, []bool{true, false}, []bool{requests[0].isRunning(), requests[1].IsIrrevocable})
 
-	lifecycles, err := original.ReadLifecycles(ctx)
-	requireNoError(t, err)
-	requireNoError(t, restored.ReapplyLifecycles(ctx, lifecycles))
+	requireNoError(t, restored.ReapplyDeletions(ctx, laterSettings))
 	requests = restored.GetLifecycle("acme").DeleteRequests
 	checkEqual(t, []any{2, processed, later, StateDeleted}, []any{len(requests), requests[0].ID, requests[1].ID, restored.GetLifecycle("other").State})
 }
@@ -156,18 +154,16 @@ func TestRestoredSettingsDeleteATenantWhoseIDWasReused(t *testing.T) {
 	requireNoError(t, original.DeleteTenant(ctx, "acme", requestTime, true))
 	requireNoError(t, original.FinishErasure(ctx, startErasure(t, original, 0)))
 	requireNoError(t, original.ResumeTenant(ctx, "acme", requestTime))
-	lifecycles, err := original.ReadLifecycles(ctx)
-	requireNoError(t, err)
 
-	restored := newTestStore(t, copied, "")
-	requireNoError(t, restored.ReapplyLifecycles(ctx, lifecycles))
+	laterSettings, restored := readLaterSettings(t, copied, objects), newTestStore(t, copied, "")
+	requireNoError(t, restored.ReapplyDeletions(ctx, laterSettings))
 	_, err = restored.VerifyToken(ctx, credential)
 	requireError(t, err, status.Unauthenticated, "revoked")
 	checkEqual(t, StateDeleted, restored.GetLifecycle("acme").State)
 	checkEqual(t, model.AllTime, restored.GetLifecycle("acme").ListIrrevocableDeletions().GetTimeRange())
 	requireNoError(t, restored.ResumeTenant(ctx, "acme", requestTime.Add(time.Hour)))
-	requireNoError(t, restored.ReapplyLifecycles(ctx, lifecycles))
-	checkEqual(t, lifecycles["acme"], restored.GetLifecycle("acme"))
+	requireNoError(t, restored.ReapplyDeletions(ctx, laterSettings))
+	checkEqual(t, original.GetLifecycle("acme"), restored.GetLifecycle("acme"))
 }
 
 const testRules = `[{selector: '{env="dev"}', period: 2d}, {selector: '{team="audit"}', priority: 1, period: 90d}, {selector: '{env=~"d.*"}', period: 1d}]`

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/redact"
 	"ringlog/internal/status"
 )
 
@@ -148,6 +150,9 @@ func GetTokenID(credential string) string {
 	return ""
 }
 
+// ResolveTokenID returns the ID in text if that is a credential, and otherwise text.
+func ResolveTokenID(text string) string { return cmp.Or(GetTokenID(strings.TrimSpace(text)), text) }
+
 func parseTokenID(credential string) (id string, isWellFormed bool) {
 	rest, hasPrefix := strings.CutPrefix(credential, credentialPrefix)
 	id, _, hasSecret := strings.Cut(rest, "_")
@@ -185,7 +190,7 @@ func (r *Registry) createTokens(ctx context.Context, requests []TokenRequest, co
 		rand.Read(id[:])
 		token := Token{
 			ID: hex.EncodeToString(id[:]), Tenant: request.Tenant, Scopes: request.GetSortedScopes(),
-			Description: request.Description, Created: r.getCurrentTime().UTC(), Expires: request.Expires.UTC(),
+			Description: redact.Tokens(request.Description), Created: r.getCurrentTime().UTC(), Expires: request.Expires.UTC(),
 		}
 		if err := token.validate(); err != nil {
 			if len(requests) > 1 {
@@ -208,7 +213,7 @@ func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 	return r.update(ctx, func(t *transaction) error {
 		stored, exists := t.findToken(id)
 		if !exists {
-			return status.Errorf(status.NotFound, "no token has the ID %q", id)
+			return status.Errorf(status.NotFound, "no token has this ID") // id may be a secret.
 		}
 		if stored.Revoked.IsZero() {
 			stored.Revoked = time.Now().UTC()

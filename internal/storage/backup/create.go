@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/ring"
+	"ringlog/internal/tenant"
 )
 
 // maxCommitAttempts bounds how often a backup starts again because another one has taken its number.
@@ -73,7 +74,14 @@ func attemptBackup(ctx context.Context, source, target bucket.Bucket, inventory 
 		return inventory, err
 	}
 	inventory.Number = writer.number
+	initialSettings := tenant.NewRegistry(source)
+	if err := initialSettings.Refresh(ctx); err != nil {
+		return inventory, err
+	}
 	if inventory.Objects, err = newCopier(source, writer).copyAreas(ctx); err != nil {
+		return inventory, err
+	}
+	if inventory.Objects, err = omitPreviousOwnersRules(ctx, initialSettings, inventoryReader{target, inventory}); err != nil {
 		return inventory, err
 	}
 	if inventory.ClusterVersion, err = ring.ReadClusterVersion(ctx, source); err != nil {

@@ -4,21 +4,70 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
+	"ringlog/internal/ruler"
 	"ringlog/internal/tenant"
 )
 
-// readLifecycles reads the deletions of the newest backup in source or, without one, those of the cluster whose bucket that is.
-func readLifecycles(ctx context.Context, source bucket.Bucket) (map[string]tenant.Lifecycle, error) {
-	inventory, err := readInventory(ctx, source, Newest)
-	if err == nil {
-		source = inventoryReader{source, inventory}
+// laterDeletions is what a restore takes from RestoreOptions.DeletionSource.
+type laterDeletions struct {
+	settings *tenant.LaterSettings
+	// uncertainTenants may have a delete request that settings has forgotten.
+	uncertainTenants []string
+}
+
+// readLaterDeletions reads the deletions of the newest backup in source or, without one, those of the cluster whose bucket that is.
+// It refuses a source that does not continue restored.
+func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inventoryReader) (*laterDeletions, error) {
+	cluster, err := identity.ReadStatus(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	sourceTime := time.Now()
+	if inventory, err := readInventory(ctx, source, Newest); err == nil {
+		source, cluster.ID, sourceTime = inventoryReader{source, inventory}, inventory.ClusterID, inventory.StartTime
 	} else if !errors.Is(err, errNoBackup) {
 		return nil, err
 	}
-	return tenant.NewRegistry(source).ReadLifecycles(ctx)
+	earlier, later := tenant.NewRegistry(restored), tenant.NewRegistry(source)
+	if err := errors.Join(earlier.Refresh(ctx), later.Refresh(ctx)); err != nil {
+		return nil, err
+	}
+	clusterID, deletions := restored.inventory.ClusterID, &laterDeletions{}
+	// The RestoreSource of a move and of a restore names the previous cluster.
+	isDescendant := strings.Contains(cluster.RestoreSource, " of cluster "+clusterID+" ")
+	if deletions.settings, err = tenant.NewLaterSettings(earlier, later, cluster.ID == clusterID, isDescendant); err != nil {
+		return nil, err
+	}
+	for _, entry := range restored.inventory.Objects {
+		id, isTenantKey := catalog.ParseKeyTenant(entry.Key)
+		if isTenantKey && deletions.settings.MayLackRequest(id, sourceTime.Sub(restored.inventory.StartTime)) {
+			deletions.uncertainTenants = append(deletions.uncertainTenants, id)
+		}
+	}
+	slices.Sort(deletions.uncertainTenants)
+	deletions.uncertainTenants = slices.Compact(deletions.uncertainTenants)
+	return deletions, nil
+}
+
+// omitPreviousOwnersRules removes from copied the rules of each tenant whose owner has changed since initial, which was read before
+// the copy. The settings are copied last, so a restore would give those rules to the next owner.
+func omitPreviousOwnersRules(ctx context.Context, initial *tenant.Registry, copied inventoryReader) ([]Entry, error) {
+	final := tenant.NewRegistry(copied)
+	if err := final.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	isOmitted := map[string]bool{}
+	for _, id := range final.ListTenantsWithNewOwner(initial) {
+		isOmitted[catalog.FormatTenantKey(ruler.DocumentPrefix, id)] = true
+	}
+	return slices.DeleteFunc(copied.inventory.Objects, func(entry Entry) bool { return isOmitted[entry.Key] }), nil
 }
 
 // inventoryReader gets the objects of a backup by their keys in the cluster's bucket.
@@ -37,12 +86,19 @@ func (r inventoryReader) Get(ctx context.Context, key string, _ bucket.ETag) ([]
 	return nil, "", fmt.Errorf("object %s of backup %d: %w", key, r.inventory.Number, bucket.ErrNotFound)
 }
 
-// restoreDeletions prepares the delete requests of a restored bucket. later is nil, or the result of readLifecycles.
-func restoreDeletions(ctx context.Context, store bucket.Bucket, later map[string]tenant.Lifecycle) error {
+// restoreDeletions prepares the delete requests of a restored bucket. later may be nil.
+func restoreDeletions(ctx context.Context, store bucket.Bucket, later *laterDeletions, reporter *Reporter) error {
 	registry := tenant.NewRegistry(store)
 	if later != nil {
-		if err := registry.ReapplyLifecycles(ctx, later); err != nil {
+		if err := registry.ReapplyDeletions(ctx, later.settings); err != nil {
 			return err
+		}
+		for _, id := range later.uncertainTenants {
+			if err := registry.SuspendTenant(ctx, id); err != nil {
+				return err
+			}
+			reporter.Printf("Warning: tenant %q is suspended, because --deletions-from may have forgotten a delete request whose lines "+
+				"this backup has. Run 'ringlog admin tenant resume' once its owner is ready to repeat such requests.", id)
 		}
 	}
 	return registry.RestartDeleteRequests(ctx, time.Now())

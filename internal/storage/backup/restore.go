@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
-	"ringlog/internal/tenant"
 )
 
 // RestoreOptions selects what Restore copies. The zero value selects the newest backup, which must be intact.
@@ -46,16 +45,16 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 	if err != nil {
 		return Summary{}, "", err
 	}
-	var laterLifecycles map[string]tenant.Lifecycle
+	var later *laterDeletions
 	if options.DeletionSource != nil {
-		if laterLifecycles, err = readLifecycles(ctx, options.DeletionSource); err != nil {
+		if later, err = readLaterDeletions(ctx, options.DeletionSource, inventoryReader{source, inventory}); err != nil {
 			return Summary{}, "", fmt.Errorf("read the deletions of --deletions-from: %w", err)
 		}
 	}
 	sourceName := fmt.Sprintf(restoreSourceFormat, inventory.Number, inventory.ClusterID, inventory.StartTime.Format(time.RFC3339))
 	if !stored.IsRestoring && stored.RestoreSource == sourceName {
-		if err = checkNoNodeHasRun(ctx, target, stored); err == nil && laterLifecycles != nil {
-			err = restoreDeletions(ctx, target, laterLifecycles)
+		if err = checkNoNodeHasRun(ctx, target, stored); err == nil && later != nil {
+			err = restoreDeletions(ctx, target, later, reporter)
 		}
 		return inventory.getSummary(), stored.ID, err
 	}
@@ -74,7 +73,7 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 			err = finishTarget(ctx, store, clusterID, inventory.ClusterVersion, copied, reporter)
 		}
 		if err == nil {
-			err = restoreDeletions(ctx, store, laterLifecycles)
+			err = restoreDeletions(ctx, store, later, reporter)
 		}
 		if err != nil {
 			return err

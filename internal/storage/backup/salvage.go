@@ -64,7 +64,7 @@ func salvageSettings(ctx context.Context, store bucket.Bucket, reporter *Reporte
 	if err := suspendUnrecordedRetentions(ctx, store, reporter); err != nil {
 		return err
 	}
-	if err := restoreDeletions(ctx, store, nil); err != nil {
+	if err := restoreDeletions(ctx, store, nil, reporter); err != nil {
 		return err
 	}
 	return requireTokenConfirmation(ctx, store, reporter)

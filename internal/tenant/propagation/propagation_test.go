@@ -148,6 +148,25 @@ func TestConfirmedChangeHoldsInARetiredPartition(t *testing.T) {
 	})
 }
 
+func TestConfirmedChangeHoldsInAnAbandonedPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Nodes 1 and 4 share only the pending partition.
+		c, processes := startCluster(t, 6, 1)
+		partitionCount := len(c.storedRing.Partitions)
+		c.addPlacement([]int{1, 4, 5})
+		c.modifyRing(func(state *ring.State) {
+			state.Fence, state.Placements[0].FencedAt, state.Placements[1].Writable = state.Placements[0].Number, 0, false
+		})
+		refreshRings(t, processes...)
+		c.setFault(isolation, processes[1], processes[4])
+		c.modifyRing(func(state *ring.State) {
+			state.Placements, state.Partitions = state.Placements[:1], state.Partitions[:partitionCount]
+		})
+		requireNoError(t, processes[0].changeSettings())
+		requireUnavailable(t, processes[1].serveRequest(), "neither a quorum")
+	})
+}
+
 func TestConfirmedChangeHoldsInANewPartition(t *testing.T) {
 	for _, isAddedBeforeChange := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

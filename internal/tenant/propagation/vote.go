@@ -13,13 +13,15 @@ import (
 	"ringlog/internal/wait"
 )
 
-// An announcement reads the ring after the commit, and reaches a quorum of each partition in it. Two conditions on a vote
+// An announcement reads the ring after the commit, and reaches a quorum of each partition in it. Three conditions on a vote
 // cover the partitions that this ring lacks:
 //
 //   - A later partition was created after the commit. So a node reads the settings in the bucket after it has learned of a
 //     partition, and before it votes for it. That also covers what an earlier process of the node has acknowledged.
 //   - An earlier partition was retired, for which a quorum of it had to know its fence (I2). So a node does not vote for a
 //     partition that is fenced in all placements.
+//   - A pending placement can be abandoned without the knowledge of its replicas. So a node does not vote for a partition until
+//     a placement with it is writable.
 //
 // A replica that is in sync can stand for a quorum in the announcement and in the retirement. Votes must therefore form a write
 // quorum, which includes it. Its withdrawal names a ring from after the commit, so a node goes on requiring it until it has read
@@ -118,9 +120,10 @@ func (s *Service) hasPartition(r *ring.Ring, id model.PartitionID) bool {
 	return slices.ContainsFunc(s.listOwnPartitions(r), func(partition ring.Partition) bool { return partition.ID == id })
 }
 
+// isFenced reports whether no placement of r accepts writes to the partition id.
 func isFenced(r *ring.Ring, id model.PartitionID) bool {
 	return !slices.ContainsFunc(r.Placements, func(placement ring.Placement) bool {
-		return placement.Number >= r.Fence && slices.Contains(placement.Partitions, id)
+		return placement.Writable && placement.Number >= r.Fence && slices.Contains(placement.Partitions, id)
 	})
 }
 

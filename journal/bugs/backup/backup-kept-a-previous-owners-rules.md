@@ -1,0 +1,16 @@
+# A backup gave a deleted tenant's rules to the next owner
+
+**Found by** an independent tester (a model), following the leads of a review.
+
+**How it showed.** `tenant delete` and `resume` fell between a backup's reads of the rules and of the settings. After the restore, the
+active tenant had the previous owner's rules.
+
+**Cause.** The roots of a backup have no common instant, and only the state `deleted` erases rules.
+
+**Fix.** A backup also reads the settings first, and omits the rules of each tenant that was deleted or resumed by the time of its copy
+of the settings. Starting again instead could starve a long backup.
+
+**Cost.** Two more reads of the settings. Rules that the next owner stores during the backup are only in the next one. A salvaged copy
+has no such check.
+
+**Tests.** `TestBackupGivesTheNextOwnerNoRulesOfThePreviousOne`.
