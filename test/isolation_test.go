@@ -53,6 +53,7 @@ var isolationCases = map[string]isolationCase{
 	"/otlp/v1/logs":                    {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
 	"/v1/logs":                         {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
 	grpcExportPath:                     {scope: "write", expectedCode: http.StatusUnsupportedMediaType},
+	"/import/push":                     {scope: "write", expectedCode: http.StatusBadRequest, expectedTexts: []string{"streams"}},
 	"/ndjson":                          emptyNDJSONCase,
 	"/{$}":                             emptyNDJSONCase,
 	"/_bulk":                           emptyDocumentCase,

@@ -74,8 +74,8 @@ func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Store the lines of an export",
-		Long: `Import pushes the rows that 'ringlog export' or 'ringlog query --output json' wrote, and compares their number with the server's
-count. FILE may be compressed, or - for standard input. Importing a file again stores nothing twice.`,
+		Long: `Import pushes the rows that 'ringlog export' or 'ringlog query --output json' wrote, and compares them with the stored lines.
+FILE may be compressed, or - for standard input. Importing a file again stores nothing twice.`,
 		Example: "  ringlog import history.jsonl --tenant acme",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -100,10 +100,8 @@ count. FILE may be compressed, or - for standard input. Importing a file again s
 			Server: server, FirstRowNumber: *firstRowNumber, SkipsVerification: report.skipsVerification, ReportProgress: report.printProgress,
 		}.PushRows(command.Context(), input)
 		var messageSuffix string
-		if result.OtherLineCount > 0 {
-			messageSuffix = fmt.Sprintf(" as a minimum: the tenant has %s more in that range", formatLineCount(result.OtherLineCount))
-		} else if !result.IsVerified && !report.skipsVerification {
-			messageSuffix = ", since the token lacks the scope read"
+		if result.UnverifiedCause != "" {
+			messageSuffix = ", since " + result.UnverifiedCause
 		}
 		return report.printSummary(err, result.LineCount, result.IsVerified, messageSuffix)
 	}
@@ -121,7 +119,7 @@ type migrationReport struct {
 func addMigrationFlags(command *cobra.Command, verb string) *migrationReport {
 	r := &migrationReport{command: command, verb: verb, lastLogTime: time.Now()}
 	command.Flags().BoolVarP(&r.isQuiet, "quiet", "q", false, "print no progress and no summary")
-	command.Flags().BoolVar(&r.skipsVerification, "no-verify", false, "do not compare the number of lines with the server's count")
+	command.Flags().BoolVar(&r.skipsVerification, "no-verify", false, "do not compare the lines with those of the server")
 	return r
 }
 

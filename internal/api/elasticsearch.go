@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
+	"ringlog/internal/httpserver"
 	"ringlog/internal/push"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 	"ringlog/internal/ui"
+	"ringlog/internal/write/distributor"
 )
 
 // rsyslogPath is the default index and type of rsyslog, which sends one document in each request unless it is told otherwise.
@@ -83,7 +86,7 @@ func (s *server) serveBulk(writer http.ResponseWriter, request *http.Request, te
 	}
 	setProductHeader(writer.Header())
 	streamJSON(writer, request, func(stream *jsonStream) {
-		stream.buffer = fmt.Appendf(stream.buffer, `{"took":0,"errors":%t,"items":`, rejection.EntryCount > 0)
+		stream.buffer = fmt.Appendf(stream.buffer, `{"took":0,"errors":%t,"items":`, rejection.EntryCount > 0 && !isTelegraf(request))
 		reason := rejection.Message
 		writeArray(stream, []byte(rejection.Items), func(item byte) {
 			stream.writeRaw(`{"`)
@@ -130,4 +133,21 @@ func writeElasticsearchError(writer http.ResponseWriter, request *http.Request, 
 // isRsyslog recognizes the headers of omelasticsearch, which does not name itself.
 func isRsyslog(request *http.Request) bool {
 	return request.UserAgent() == "" && request.Header.Get("Accept") == "*/*" && request.Header.Get("Content-Type") == "application/json; charset=utf-8"
+}
+
+// getReliableConnection returns distributor.Request.ReliableConnection. rsyslog never resends after a complete response, and gives one
+// time to all messages of a read. An HTTP proxy may send a resend on the connection where it has received the first response.
+func getReliableConnection(request *http.Request, format push.Format) *distributor.Connection {
+	isPresent := func(name string) bool { return request.Header.Get(name) != "" }
+	if format != push.ElasticsearchBulk && format != push.ElasticsearchDocument || !isRsyslog(request) ||
+		slices.ContainsFunc([]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via"}, isPresent) {
+		return nil
+	}
+	return httpserver.GetConnectionValue[distributor.Connection](request.Context())
+}
+
+// isTelegraf recognizes Telegraf by its client library. It resends a batch for as long as the response has "errors":true, whatever
+// the statuses of the items, and sends no later line meanwhile.
+func isTelegraf(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "elastic/6.")
 }

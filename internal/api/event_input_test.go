@@ -76,3 +76,13 @@ func TestOnlyRsyslogGetsAnIncompleteRetryableError(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTelegrafGetsNoErrorFlagForARejectedItem(t *testing.T) {
+	fixture := newInputFixture(t)
+	for userAgent, expected := range map[string]string{"elastic/6.2.37 (linux-amd64)": `"errors":false`, "elastic/7.0.32 (linux-amd64)": `"errors":true`} {
+		response, entryCount := fixture.sendRequest("POST /_bulk", "{\"index\":{}}\n{\"@timestamp\":1}\n{\"index\":{}}\n{}\n", "User-Agent", userAgent)
+		if body := response.Body.String(); !strings.Contains(body, expected) || !strings.Contains(body, `"status":400`) || entryCount != 1 {
+			t.Errorf("User-Agent %q: expected %s, a rejected item and 1 entry; actual %s and %d", userAgent, expected, body, entryCount)
+		}
+	}
+}

@@ -47,7 +47,7 @@ func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, ten
 		batching, _ := request.Context().Value(batchingKey{}).(quorum.Batching)
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
-			Body: s.newUploadReader(writer, request.Body), Batching: batching, Mapping: mapping})
+			Body: s.newUploadReader(writer, request.Body), Batching: batching, Mapping: mapping, ReliableConnection: getReliableConnection(request, format)})
 	}
 	if err != nil && request.Header.Get("Expect") == "" {
 		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.

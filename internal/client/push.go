@@ -89,6 +89,15 @@ func NewPushRequest(body []byte, idempotencyKey string) Request {
 	}
 }
 
+// NewImportRequest is NewPushRequest for a body that has all entries of each of its streams and timestamps. Equal entries of
+// requests with equal values of idempotencyKey are stored once, whatever else the requests have.
+func NewImportRequest(body []byte, idempotencyKey string) Request {
+	request := NewPushRequest(body, idempotencyKey)
+	request.Path = "/import/push"
+	request.Header.Set("Content-Encoding", "snappy")
+	return request
+}
+
 // Push sends NewPushRequest(body, idempotencyKey). On a nil result, every entry is durable and searchable.
 func (c *Client) Push(ctx context.Context, body []byte, idempotencyKey string) error {
 	_, err := c.Do(ctx, NewPushRequest(body, idempotencyKey))

@@ -22,12 +22,19 @@ const (
 	maxSplitValueCount = 32
 )
 
-// VisitEntries passes all entries of a log query to visit, oldest first. The server may be any with the Loki API. expression is a
+// VisitEntries passes all entries of a log query to visitPage, oldest first. The server may be any with the Loki API. expression is a
 // result of logql.ParseSelectingQuery.
 //
 // Without cursors, a page ends before its last timestamp, at which the next one begins: Loki does not define which of the entries
 // with equal timestamps a limit selects.
-func (c *Client) VisitEntries(ctx context.Context, expression string, start, end int64, visit func([]Entry) error) (err error) {
+func (c *Client) VisitEntries(ctx context.Context, expression string, start, end int64, visitPage func([]Entry) error) (err error) {
+	checker := &streamChecker{client: c, expression: expression}
+	visit := func(entries []Entry) error {
+		if err := checker.checkLabels(ctx, entries); err != nil {
+			return err
+		}
+		return visitPage(entries)
+	}
 	query := Query{Expression: expression, Start: start, End: end, Forward: true}
 	pageCount := 0
 	for page, pageError := range c.QueryPages(ctx, query, MaxPageSize) {
@@ -60,7 +67,7 @@ func (c *Client) VisitEntries(ctx context.Context, expression string, start, end
 		if index > 0 {
 			err = visit(entries[:index])
 		} else {
-			err = c.visitTimestamp(ctx, Query{Expression: expression, Start: query.Start, End: query.Start + 1, Limit: len(entries), Forward: true}, visit)
+			err = c.visitTimestamp(ctx, Query{Expression: expression, Start: query.Start, End: query.Start + 1, Limit: len(entries), Forward: true}, checker, visit)
 			query.Start++
 		}
 		if err != nil {
@@ -72,7 +79,7 @@ func (c *Client) VisitEntries(ctx context.Context, expression string, start, end
 
 // visitTimestamp visits the entries of a query of one timestamp, which may exceed query.Limit. It first raises the limit, and
 // then divides the streams between two queries.
-func (c *Client) visitTimestamp(ctx context.Context, query Query, visit func([]Entry) error) error {
+func (c *Client) visitTimestamp(ctx context.Context, query Query, checker *streamChecker, visit func([]Entry) error) error {
 	config := c.config
 	config.Retry.isFinal = func(err error) bool { return IsTooLarge(err) || lokiPageLimitPattern.MatchString(err.Error()) }
 	var fullPage []Entry
@@ -90,6 +97,9 @@ func (c *Client) visitTimestamp(ctx context.Context, query Query, visit func([]E
 		}
 		fullPage = page.Entries[:limit]
 	}
+	if err := checker.checkLabels(ctx, fullPage); err != nil {
+		return err
+	}
 	name, pattern := chooseSplit(fullPage)
 	if name == "" {
 		return fmt.Errorf("the stream %s has at least %d lines with the timestamp %s, and the server neither returns more nor has a cursor; "+
@@ -98,7 +108,7 @@ func (c *Client) visitTimestamp(ctx context.Context, query Query, visit func([]E
 	for _, operator := range []string{"=~", "!~"} {
 		part := query
 		part.Expression, part.Limit = fmt.Sprintf("{%s%s%q, %s", name, operator, pattern, query.Expression[1:]), len(fullPage)
-		if err := c.visitTimestamp(ctx, part, visit); err != nil {
+		if err := c.visitTimestamp(ctx, part, checker, visit); err != nil {
 			return err
 		}
 	}

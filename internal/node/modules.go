@@ -25,6 +25,7 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.erasure.RegisterMethods, Run: s.erasure.Run},
 		{RegisterMethods: registerLoadProbe, Run: s.runLoadMonitor},
 		{Run: s.distributor.Run},
+		{Run: s.firstArrivals.Run},
 		{Run: s.updateBackpressure},
 		{Run: s.diskCache.Run},
 		{RegisterMethods: s.recent.RegisterMethods, Run: s.recent.Run},

@@ -42,6 +42,7 @@ import (
 	"ringlog/internal/usage"
 	"ringlog/internal/version"
 	"ringlog/internal/write/distributor"
+	"ringlog/internal/write/firstarrival"
 	"ringlog/internal/write/ingester"
 )
 
@@ -92,6 +93,8 @@ type services struct {
 	committer    *tenant.Committer
 	queries      *control.Registry
 	audit        *audit.Log
+
+	firstArrivals *firstarrival.Store
 }
 
 // runServices starts the services unless startCtx ends first, and runs them until ctx ends or one fails. The order matters: the
@@ -266,9 +269,13 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors,
 	}, s.client)
 	replicas := quorum.NewClient(s.client, s.rings)
+	s.firstArrivals = firstarrival.New(firstarrival.Config{
+		Bucket: s.bucket, GetLimits: s.tenants.GetLimits, ConfirmTime: s.clock.ConfirmTime, IsCollector: s.IsUsageOwner, Logger: s.logger,
+	})
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
 		GetLimits: s.tenants.GetLimits, GetLifecycle: s.tenants.GetLifecycle, GetExpiryDeletions: s.tenants.GetExpiryDeletions,
+		ResolveArrival:      s.firstArrivals.ResolveArrival,
 		CheckOwnerUnchanged: s.tenants.CheckOwnerUnchanged, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),

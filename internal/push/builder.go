@@ -26,6 +26,9 @@ type builder struct {
 	validRange   model.TimeRange
 	// acceptsMissingTimestamp is set by a format whose entries need no timestamp.
 	acceptsMissingTimestamp bool
+	// defaultTimestamp is that of the entries without one. reset keeps it.
+	defaultTimestamp int64
+	isImport         bool
 	// hasEntryIDs is set if the metadata of every entry has an ID that the client chose.
 	hasEntryIDs bool
 
@@ -88,6 +91,7 @@ func (b *builder) reset(request *Request, limits Limits, sizeLimit int) {
 	}
 	*b = builder{
 		limits: limits, sizeLimit: sizeLimit, storageLimit: sizeLimit, arrival: request.Arrival,
+		defaultTimestamp: b.defaultTimestamp, isImport: request.Format == LokiImport,
 		validRange: model.TimeRange{Min: max(earliest-int64(limits.Retention), 0), Max: latest + int64(MaxFutureSkew)},
 		storage:    b.storage[:0], scratch: b.scratch[:0], labels: b.labels[:0], pairs: b.pairs[:0], sparePairs: b.sparePairs,
 		streams: b.streams[:0], entries: b.entries[:0], runBuffers: b.runBuffers, layouts: b.layouts,
@@ -149,9 +153,13 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	if len(b.pairs) > 0 || b.truncated != 0 {
 		metadata = b.takeMetadata()
 	}
-	b.validateEntry(timestamp, line)
+	storedTimestamp := timestamp
+	if timestamp == missingTimestamp && b.acceptsMissingTimestamp {
+		storedTimestamp = b.defaultTimestamp
+	}
+	b.validateEntry(storedTimestamp, line)
 	if b.limits.IsDeleted != nil {
-		b.rejectDeletedEntry(timestamp, line)
+		b.rejectDeletedEntry(storedTimestamp, line)
 	}
 	rawBytes := int64(len(line) + metadata.rawBytes)
 	level := levelRejected
@@ -170,17 +178,17 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	if len(b.entries) == cap(b.entries) {
 		b.entries = growEntries(b.entries)
 	}
-	b.entries = append(b.entries, model.Entry{
-		Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level,
-		Origin: getLevelOrigin(&b.stream, &metadata, line),
-	})
+	origin := getLevelOrigin(&b.stream, &metadata, line)
+	if origin != 0 && b.isImport && isDetectedLevel(&b.stream, metadata, line) {
+		origin = 0
+	}
+	b.entries = append(b.entries, model.Entry{Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level, Origin: origin})
 	b.streams[len(b.streams)-1].end = int32(len(b.entries))
 }
 
 func (b *builder) validateEntry(timestamp int64, line []byte) {
-	isTimestampValid := b.validRange.Contains(timestamp) || timestamp == missingTimestamp && b.acceptsMissingTimestamp
 	switch {
-	case len(line) <= b.limits.MaxLineBytes && isTimestampValid:
+	case len(line) <= b.limits.MaxLineBytes && b.validRange.Contains(timestamp):
 	case b.firstCause != "":
 		// This text is never shown, and saves formatting the timestamps.
 		b.invalidate("invalid line or timestamp")
@@ -196,7 +204,7 @@ func (b *builder) validateEntry(timestamp int64, line []byte) {
 }
 
 func (b *builder) rejectDeletedEntry(timestamp int64, line []byte) {
-	if b.problem != "" || b.stream.isInvalid || timestamp == missingTimestamp {
+	if b.problem != "" || b.stream.isInvalid {
 		return
 	}
 	isDeleted, err := b.limits.IsDeleted(b.stream.key, timestamp, line)

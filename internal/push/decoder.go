@@ -1,8 +1,10 @@
 package push
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
+	"time"
 	"unsafe"
 
 	"ringlog/internal/model"
@@ -20,6 +22,9 @@ type Batch struct {
 	EntryCount int
 	RawBytes   int64
 	Rejection  Rejection
+	// UntimedHash is the content hash of a push with an idempotency key and valid entries without a timestamp, or else 0. Its attempts
+	// store the same entries only if they have the same firstArrival in DecodeAttempt.
+	UntimedHash uint64
 }
 
 // Rejection describes the invalid part of a push. If the whole push is valid, it has at most Items.
@@ -71,6 +76,13 @@ func EstimateMemory(sizeLimit int) int64 {
 // Decode decodes request, which it does not modify. An error rejects the whole push. sizeLimit, at most MaxBodyBytes,
 // bounds the size of each buffer; if a smaller one does not suffice, the error is ErrSizeUnderestimated.
 func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch, error) {
+	return d.DecodeAttempt(request, limits, sizeLimit, 0)
+}
+
+// DecodeAttempt is Decode for a push that may be a resend. firstArrival, unless it is 0, is the Request.Arrival of its first attempt,
+// and the time of its entries without a timestamp.
+func (d *Decoder) DecodeAttempt(request *Request, limits Limits, sizeLimit int, firstArrival int64) (Batch, error) {
+	d.defaultTimestamp = cmp.Or(firstArrival, request.Arrival) * int64(time.Microsecond)
 	d.reset(request, limits, sizeLimit)
 	d.checkpoint = d.limits.callCheckpoint
 	message, err := d.decompress(request, sizeLimit)
@@ -81,8 +93,8 @@ func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch,
 	if err != nil {
 		return Batch{}, err
 	}
+	d.batch.Runs = d.buildRuns(request, contentHash)
 	batch := d.batch
-	batch.Runs = d.buildRuns(request, contentHash)
 	if d.firstCause != "" {
 		batch.Rejection.Message = fmt.Sprintf("%d entries rejected, %d accepted; first cause: %s",
 			batch.Rejection.EntryCount, batch.EntryCount, d.firstCause)
@@ -94,7 +106,7 @@ func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch,
 func (d *Decoder) decodeWithLimits(request *Request, message []byte, limits Limits) error {
 	d.reset(request, limits, d.sizeLimit)
 	switch request.Format {
-	case LokiProtobuf:
+	case LokiProtobuf, LokiImport:
 		d.decodeLokiProtobuf(message)
 	case LokiJSON:
 		d.decodeLokiJSON(message)

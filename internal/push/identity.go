@@ -26,11 +26,15 @@ type runBuffers struct {
 // result of decodeMessage.
 func (b *builder) buildRuns(request *Request, contentHash uint64) []model.Run {
 	b.sortRuns()
-	b.assignOrigins(request.KeyHash, contentHash)
+	if b.isImport {
+		b.assignImportOrigins(request.KeyHash)
+	} else {
+		b.assignOrigins(request.KeyHash, contentHash)
+	}
 	if b.batch.Rejection.EntryCount > 0 {
 		b.removeRejectedEntries()
 	}
-	b.fillMissingTimestamps()
+	b.fillMissingTimestamps(request.KeyHash)
 	return b.runs
 }
 
@@ -80,17 +84,20 @@ var plausibleTimestamps = model.TimeRange{Min: minPlausibleTimestamp, Max: int64
 // which must change neither the content hash nor the clock resolution of the other entries.
 const missingTimestamp = 0
 
-// fillMissingTimestamps replaces missingTimestamp with the arrival time.
-func (b *builder) fillMissingTimestamps() {
+// fillMissingTimestamps replaces missingTimestamp with b.defaultTimestamp, and sets Batch.UntimedHash.
+func (b *builder) fillMissingTimestamps(keyHash uint64) {
 	if !b.acceptsMissingTimestamp {
 		return
 	}
 	for _, run := range b.runs {
 		missingCount := 0
 		for ; missingCount < len(run.Entries) && run.Entries[missingCount].Timestamp == missingTimestamp; missingCount++ {
-			run.Entries[missingCount].Timestamp = b.arrival * int64(time.Microsecond)
+			run.Entries[missingCount].Timestamp = b.defaultTimestamp
 		}
 		if missingCount > 0 {
+			if keyHash != 0 {
+				b.batch.UntimedHash = run.Entries[0].Origin
+			}
 			sortByTimestamp(run.Entries)
 			b.numberEqualTimestamps(run.Entries)
 		}

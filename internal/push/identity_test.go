@@ -5,9 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/google/go-cmp/cmp/cmpopts"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 
 	"ringlog/internal/goldentest"
+	"ringlog/internal/model"
 )
 
 // countIdentities returns the number of entries that a query finds after requests.
@@ -112,5 +114,24 @@ func TestImplausibleTimestampDoesNotMakeAClockFine(t *testing.T) {
 		if origins[0] == origins[1] {
 			t.Errorf("beside the time %s, events of different pushes have the same origin %x", text, origins[0])
 		}
+	}
+}
+
+func TestFirstArrivalIsTheTimeOfEntriesWithoutOne(t *testing.T) {
+	request := newEventRequest(t, JSONLines, "", `{}`, `{"time":1799999940}`, `{}`)
+	request.KeyHash = HashIdempotencyKey("key")
+	resent := *request
+	resent.Arrival += 5_000_001
+	expected, expectedError := new(Decoder).Decode(request, defaultLimits, MaxBodyBytes)
+	actual, err := new(Decoder).DecodeAttempt(&resent, defaultLimits, MaxBodyBytes, request.Arrival)
+	checkEqual(t, []any{nil, nil, true}, []any{expectedError, err, actual.UntimedHash != 0})
+	checkEqual(t, expected, actual, cmpopts.IgnoreFields(model.Entry{}, "Arrival"))
+
+	// A resend must not be acknowledged if its entries would be hidden at once.
+	limits := defaultLimits
+	limits.IsDeleted = func(_ model.StreamKey, timestamp int64, _ []byte) (bool, error) { return timestamp == testTime, nil }
+	for _, firstArrival := range []int64{request.Arrival, request.Arrival - 2*limits.Retention.Microseconds()} {
+		batch, err := new(Decoder).DecodeAttempt(&resent, limits, MaxBodyBytes, firstArrival)
+		checkEqual(t, []any{nil, 2}, []any{err, batch.Rejection.EntryCount})
 	}
 }

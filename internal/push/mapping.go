@@ -31,7 +31,7 @@ type Mapping struct {
 // ParseMapping returns the mapping that the URL of a push selects, or nil if format needs none. index is from the path.
 // Unknown parameters are ignored, since agents send those of the original servers.
 func ParseMapping(format Format, index, rawQuery string) (mapping *Mapping, err error) {
-	if format < JSONLines {
+	if format < JSONLines || format > SplunkRaw {
 		return mapping, nil
 	}
 	if size := len(index) + len(rawQuery); size > maxMappingBytes {

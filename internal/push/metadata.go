@@ -252,9 +252,10 @@ func (b *builder) takeMetadata() metadataSummary {
 		summary.clientLevel = b.takeClientLevel()
 		b.mergePairs()
 	}
-	if summary.clientLevel == noLevel {
+	if summary.clientLevel == noLevel || b.isImport {
 		summary.fieldLevel, summary.inheritedLevel = findMetadataLevels(b.pairs)
-	} else {
+	}
+	if summary.clientLevel != noLevel {
 		summary.impliedLevel = getImpliedMetadataLevel(b.pairs)
 	}
 	b.applyMetadataLimits()

@@ -61,7 +61,7 @@ func (l *Limits) callCheckpoint() error {
 // Format is the message format of a body. The numbers are sent between nodes.
 type Format uint8
 
-// The formats. LokiProtobuf includes its snappy layer. JSONLines and the later ones have a Mapping.
+// The formats. LokiProtobuf includes its snappy layer. Those from JSONLines to SplunkRaw have a Mapping.
 const (
 	LokiProtobuf Format = iota
 	LokiJSON
@@ -72,6 +72,9 @@ const (
 	ElasticsearchDocument
 	SplunkEvents
 	SplunkRaw
+	// LokiImport is the message of LokiProtobuf, with the identities of assignImportOrigins. An earlier release refuses it, and the
+	// sender of a forwarded push then processes that itself.
+	LokiImport
 )
 
 // Encoding is the outer compression of a body. The numbers are sent between nodes.

@@ -13,7 +13,7 @@ An operator's trial found no way in from Loki, and `query -o json | push` stored
 A query shows metadata that has a stream label's name as `NAME_extracted`, and the level too. Imported as is, a stream with the label
 `detected_level` would gain `detected_level_extracted_extracted`, so the import undoes the renaming.
 
-The import's count covers the labels that all rows share. Other lines of the tenant can hide a shortfall, and the summary then says "as a minimum".
+Exports of version 2 have [identities that no batch affects](../bugs/clients/import-repeated-lines.md), and an import [reads its lines back](../bugs/clients/import-verified-missing-lines.md).
 
 ## Speed
 

@@ -13,7 +13,8 @@ sequence number, and a node cannot know whether its reply arrived.
 | `[a]`, then `[a, b]`, with one coarse timestamp on `a` (K11) | A rebatched resend: two entries | `a` happened twice in that second: three | Three. A duplicate is better than a loss |
 | The same OTLP record without a timestamp, twice (K12) | A resend | A repeated message | Two. Merging would keep one `connection reset` for all time |
 
-An `Idempotency-Key` for each push, unchanged batches, and timestamps remove the three cases. Expected failures:
+An `Idempotency-Key` for each push, unchanged batches, and timestamps remove the three cases. A key also
+[removes the third](../bugs/ingestion/keyed-resend-without-timestamp.md). Expected failures:
 `TestTwoEventsWithEqualPushesAreBothStored`, `TestCoarseEntryThatIsResentInAnotherBatchIsStoredOnce`,
 `TestResentRecordWithoutATimestampIsStoredOnce`.
 

@@ -86,6 +86,9 @@ func formatRsyslogOutput(settings string) string {
 	return `action(type="omelasticsearch" server="$ADDRESS" uid="$TENANT" pwd="$TOKEN" action.resumeRetryCount="-1" ` + settings + ")\n"
 }
 
+// rsyslogOutputWithIDs is the action of docs/json-inputs.md.
+var rsyslogOutputWithIDs = `template(name="id" type="string" string="%uuid%")` + "\n" + formatRsyslogOutput(`bulkmode="on" dynbulkid="on" bulkid="id"`)
+
 var agentCases = []struct {
 	// tenant also names the case.
 	tenant       string

@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	formatVersion               = 1
+	formatVersion = 2
+	// importIdentityVersion is the first version that pushEncoder.encodeImportPushes stores. Its rows are those of version 1.
+	importIdentityVersion       = 2
 	headerMember, trailerMember = "export", "exportedLines"
+	metadataMember              = "structuredMetadata"
 )
 
 // Progress is the state of an export or an import.
@@ -71,7 +74,7 @@ func (p *rowParser) parseRow(text []byte) (row, error) {
 	}
 	var timestamp time.Time
 	if timestamp.UnmarshalText(value.GetStringBytes("timestamp")) != nil || !parseLabels(&p.labels, value.Get("labels")) || len(p.labels) == 0 ||
-		!parseLabels(&p.metadata, value.Get("structuredMetadata")) {
+		!parseLabels(&p.metadata, value.Get(metadataMember)) {
 		return row{}, errNotAnEntry
 	}
 	if timestamp.Unix() < 0 || !time.Unix(0, timestamp.UnixNano()).Equal(timestamp) {
@@ -85,6 +88,18 @@ func (p *rowParser) parseRow(text []byte) (row, error) {
 	return row{timestamp: timestamp.UnixNano(), labels: p.labels, metadata: p.metadata, line: line.GetStringBytes()}, nil
 }
 
+// parseMetadata reads client.Entry.Fields.
+func (p *rowParser) parseMetadata(fields []byte) (metadata model.Labels, err error) {
+	if len(fields) == 0 {
+		return metadata, nil
+	}
+	value, err := p.parser.ParseBytes(fields)
+	if err != nil || !parseLabels(&p.metadata, value.Get(metadataMember)) {
+		return nil, fmt.Errorf("invalid structured metadata in %.100q", fields)
+	}
+	return p.metadata, nil
+}
+
 func parseFraming(value *fastjson.Value) (row, error) {
 	if count := value.Get(trailerMember); count != nil && count.Type() == fastjson.TypeNumber {
 		return row{exportedCount: new(count.GetInt64())}, nil
@@ -93,8 +108,8 @@ func parseFraming(value *fastjson.Value) (row, error) {
 	if object == nil {
 		return row{}, errNotAnEntry
 	}
-	if version := value.GetInt(headerMember, "version"); version != formatVersion {
-		return row{}, fmt.Errorf("the export has version %d; this release reads version %d", version, formatVersion)
+	if version := value.GetInt(headerMember, "version"); version < 1 || version > formatVersion {
+		return row{}, fmt.Errorf("the export has version %d; this release reads versions 1 to %d", version, formatVersion)
 	}
 	decoded := new(header)
 	return row{header: decoded}, json.Unmarshal(object.MarshalTo(nil), decoded)

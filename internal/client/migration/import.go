@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
 	"strconv"
-	"strings"
 
 	"ringlog/internal/client"
 	"ringlog/internal/client/textinput"
@@ -18,80 +16,74 @@ import (
 	"ringlog/internal/status"
 )
 
-// batchRowBytes bounds the rows of a push, which stays below the 1 MiB that nginx accepts by default. It is part of the identity of
-// the imported entries: with another value, a repeated import would store some of them again.
-const batchRowBytes = 960 << 10
-
 // Import describes an import.
 type Import struct {
 	Server *client.Client
-	// FirstRowNumber omits the pushes that end before that row.
+	// FirstRowNumber omits the pushes of the batches that end before that row.
 	FirstRowNumber int
-	// SkipsVerification omits the comparison with the server's count.
+	// SkipsVerification omits the comparison with the stored lines.
 	SkipsVerification bool
 	ReportProgress    func(Progress)
 }
 
 // ImportResult is the outcome of an import.
 type ImportResult struct {
-	// OtherLineCount is the number of lines that the server counts beyond the LineCount of the input.
-	LineCount, OtherLineCount int64
-	// IsVerified is false if the count was skipped, or refused to a token without the scope read.
+	LineCount int64
+	// IsVerified means that queries have returned each line as often as the input has it, with its labels and in its order.
 	IsVerified bool
+	// UnverifiedCause says why the lines could not be read. It is empty if they were, and with SkipsVerification.
+	UnverifiedCause string
 }
 
 // PushRows stores the rows of exports or of client.OutputJSON, which may be compressed.
 //
-// The pushes and their idempotency keys depend only on the rows, so a repeated import stores nothing twice. Entries that the server
-// rejects do not stop it, and give an error at the end.
+// The identities of the entries depend only on the rows, so a repeated import stores nothing twice. Entries that the server
+// rejects, or that fail the verification, do not stop it, and give an error at the end.
 func (i Import) PushRows(ctx context.Context, input io.Reader) (ImportResult, error) {
-	r := importRun{Import: i, batchRange: model.EmptyTimeRange, pushedRange: model.EmptyTimeRange}
+	r := importRun{Import: i, verifier: verifier{server: i.Server.WithStoredBytes(), isStopped: i.SkipsVerification}}
 	err := r.pushInput(ctx, input)
-	result := ImportResult{LineCount: r.pushedCount - r.rejectedCount, IsVerified: r.pushedCount == 0}
 	if r.rejectedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the server rejected %d of %d lines; first cause: %s", r.rejectedCount, r.pushedCount, r.firstCause))
 	}
-	if err != nil || i.SkipsVerification || result.LineCount == 0 {
-		return result, err
-	}
-	// Every stored stream has a service name.
-	selector := fmt.Sprintf(`{%s!=""}`, model.ServiceNameLabel)
-	if len(r.commonLabels) > 0 {
-		selector = r.commonLabels.String()
-	}
-	storedCount, err := i.Server.CountEntries(ctx, selector, r.pushedRange.Min, r.pushedRange.Max+1)
-	if status.GetCode(err) == status.PermissionDenied {
-		return result, nil
-	} else if err != nil {
-		return result, fmt.Errorf("all pushes were acknowledged, but counting their lines failed: %w", err)
-	} else if storedCount < result.LineCount {
-		return result, fmt.Errorf("%w: the input has %d lines, but the server counts %d for %s from %s to %s",
-			errCountMismatch, result.LineCount, storedCount, selector, formatTime(r.pushedRange.Min), formatTime(r.pushedRange.Max))
-	}
-	return ImportResult{result.LineCount, storedCount - result.LineCount, true}, nil
+	err = cmp.Or(err, r.verifier.getError())
+	cause := r.verifier.unverifiedCause
+	return ImportResult{r.pushedCount - r.rejectedCount, err == nil && cause == "" && !i.SkipsVerification, cause}, err
 }
 
 type importRun struct {
 	Import
-	parser rowParser
+	parser   rowParser
+	verifier verifier
+	encoder  pushEncoder
 
-	batch                   client.Batch
-	batchRange              model.TimeRange
-	batchBytes, batchCount  int
+	// batch holds the rows from firstNumber to lastNumber, which have batchBytes.
+	batch                   []importedEntry
+	batchBytes              int
 	firstNumber, lastNumber int
-	streamLabels            model.Labels
 
-	pushedRange                model.TimeRange
 	pushedCount, rejectedCount int64
 	firstCause                 string
-	// commonLabels are those that all rows have.
-	commonLabels model.Labels
-	// isInExport is set between a header and its trailer, and exportCount counts the entries there.
-	isInExport  bool
+	// export is set between a header and its trailer, and exportCount counts the entries there.
+	export      *header
 	exportCount int64
+	// sectionIndex counts the headers and trailers so far.
+	sectionIndex int
+	// direction covers the rows without a header since the last of those.
+	direction directionDetector
 }
 
-var errIncompleteExport = errors.New("the export lacks its last row, so it is incomplete; importing the complete one will repeat no line")
+// hasImportIdentities reports whether the current rows are stored by pushEncoder.encodeImportPushes.
+func (r *importRun) hasImportIdentities() bool {
+	return r.export != nil && r.export.Version >= importIdentityVersion
+}
+
+func (r *importRun) getIncompleteExportError() error {
+	const message = "the export lacks its last row, so it is incomplete; "
+	if r.hasImportIdentities() {
+		return errors.New(message + "importing the complete one will repeat no line")
+	}
+	return errors.New(message + "importing the complete one can repeat lines if the source has changed")
+}
 
 // pushInput does not push the last batch after an error, since the corrected input would have other rows in it.
 func (r *importRun) pushInput(ctx context.Context, input io.Reader) error {
@@ -103,10 +95,13 @@ func (r *importRun) pushInput(ctx context.Context, input io.Reader) error {
 			return err
 		}
 	}
-	if r.isInExport {
-		return errIncompleteExport
+	if r.export != nil {
+		return r.getIncompleteExportError()
 	}
-	return r.pushBatch(ctx)
+	if err := r.direction.checkEnd(); err != nil {
+		return err
+	}
+	return r.pushBatch(ctx, nil)
 }
 
 func (r *importRun) addRow(ctx context.Context, line textinput.Line) error {
@@ -118,78 +113,103 @@ func (r *importRun) addRow(ctx context.Context, line textinput.Line) error {
 	}
 	parsed, err := r.parser.parseRow(text)
 	switch {
-	case r.isInExport && (err != nil && line.IsUnterminated || parsed.header != nil):
-		return errIncompleteExport
+	case r.export != nil && (err != nil && line.IsUnterminated || parsed.header != nil):
+		return r.getIncompleteExportError()
 	case err != nil:
 		return fmt.Errorf("row %d: %w", line.Number, err)
-	case parsed.header != nil:
-		r.isInExport, r.exportCount = true, 0
-		return nil
-	case parsed.exportedCount != nil && r.isInExport && *parsed.exportedCount != r.exportCount:
-		return fmt.Errorf("row %d: the export had %d lines, but now has %d; to import an edited file, remove its first row", line.Number, *parsed.exportedCount, r.exportCount)
-	case parsed.exportedCount != nil:
-		r.isInExport = false
-		return nil
+	case parsed.exportedCount != nil && r.export != nil && *parsed.exportedCount != r.exportCount:
+		return fmt.Errorf("row %d: the export had %d lines, but now has %d; %s", line.Number, *parsed.exportedCount, r.exportCount, editedFileAdvice)
+	case parsed.header != nil, parsed.exportedCount != nil:
+		return r.beginSection(ctx, parsed.header)
 	}
-	if r.batchBytes+len(text) > batchRowBytes {
-		if err := r.pushBatch(ctx); err != nil {
+	return r.addEntry(ctx, parsed, line.Number, len(text))
+}
+
+const editedFileAdvice = "to import an edited file, remove its first row"
+
+// beginSection starts the rows of export, or those without a header if that is nil.
+func (r *importRun) beginSection(ctx context.Context, export *header) error {
+	err := r.direction.checkEnd()
+	// The batches of other rows span sections, which is part of their identity.
+	if err == nil && (r.hasImportIdentities() || export != nil && export.Version >= importIdentityVersion) {
+		err = r.pushBatch(ctx, nil)
+	}
+	r.export, r.exportCount, r.direction = export, 0, directionDetector{}
+	r.sectionIndex++
+	return err
+}
+
+func (r *importRun) addEntry(ctx context.Context, parsed row, rowNumber, rowBytes int) error {
+	var previous importedEntry
+	if len(r.batch) > 0 {
+		previous = r.batch[len(r.batch)-1]
+	}
+	entry := newImportedEntry(parsed, previous.stream, r.sectionIndex)
+	isBatchFull := r.batchBytes+rowBytes > maxPushBytes
+	if r.hasImportIdentities() {
+		if entry.timestamp < previous.timestamp {
+			return fmt.Errorf("row %d is older than the previous one; %s", rowNumber, editedFileAdvice)
+		}
+		isBatchFull = isBatchFull && entry.timestamp > previous.timestamp
+	} else if r.export == nil {
+		r.direction.addEntry(&entry)
+	}
+	if isBatchFull {
+		if err := r.direction.checkPrefix(); err != nil {
+			return err
+		}
+		if err := r.pushBatch(ctx, &entry); err != nil {
 			return err
 		}
 	}
-	r.addEntry(parsed)
-	r.firstNumber, r.lastNumber = cmp.Or(r.firstNumber, line.Number), line.Number
-	r.batchBytes += len(text)
+	r.batch, r.batchBytes = append(r.batch, entry), r.batchBytes+rowBytes
+	r.firstNumber, r.lastNumber = cmp.Or(r.firstNumber, rowNumber), rowNumber
+	r.exportCount++
 	return nil
 }
 
-func (r *importRun) addEntry(entry row) {
-	if r.pushedCount == 0 && r.batchCount == 0 {
-		r.commonLabels = slices.Clone(entry.labels)
+// pushBatch stores and verifies r.batch. next is the entry that follows it, or nil.
+func (r *importRun) pushBatch(ctx context.Context, next *importedEntry) error {
+	if len(r.batch) == 0 {
+		return nil
 	}
-	if r.batchCount == 0 || !slices.Equal(entry.labels, r.streamLabels) {
-		r.streamLabels = append(r.streamLabels[:0], entry.labels...)
-		r.batch.StartStream([]byte(entry.labels.String()))
-		r.commonLabels = slices.DeleteFunc(r.commonLabels, func(label model.Label) bool { return label.Value == "" || !slices.Contains(entry.labels, label) })
+	var requests []client.Request
+	if r.hasImportIdentities() {
+		requests = r.encoder.encodeImportPushes(r.batch, r.export.Source)
+	} else {
+		requests = append(requests, r.encoder.encodeLokiPush(r.batch))
 	}
-	// A query renames the metadata that has the name of a stream label, including the level.
-	for index, pair := range entry.metadata {
-		if name, isRenamed := strings.CutSuffix(pair.Name, model.CollisionSuffix); isRenamed && entry.labels.Get(name) != "" && entry.metadata.Get(name) == "" {
-			entry.metadata[index].Name = name
+	if r.lastNumber < r.FirstRowNumber {
+		requests = nil
+	}
+	for _, request := range requests {
+		if err := r.sendPush(ctx, request); err != nil {
+			return fmt.Errorf("push rows %d to %d: %w; repeat the command, or continue with --from-row %d", r.firstNumber, r.lastNumber, err, r.firstNumber)
 		}
 	}
-	r.batch.AddEntry(entry.timestamp, entry.line, entry.metadata...)
-	r.batchRange = r.batchRange.Union(model.TimeRange{Min: entry.timestamp, Max: entry.timestamp})
-	r.batchCount++
-	r.exportCount++
+	r.verifier.verifyBatch(ctx, r.batch, next)
+	r.pushedCount += int64(len(r.batch))
+	r.ReportProgress(Progress{r.pushedCount - r.rejectedCount, getTimeRange(r.batch).Max})
+	r.batch, r.batchBytes, r.firstNumber = r.batch[:0], 0, 0
+	return nil
 }
 
 // rejectionPattern matches the response to a push of which the server has stored all but the invalid entries.
 var rejectionPattern = regexp.MustCompile(`^400 [^:]*: (\d+) entries rejected, \d+ accepted; first cause: (.*)`)
 
-func (r *importRun) pushBatch(ctx context.Context) error {
-	if r.batchCount == 0 {
+func (r *importRun) sendPush(ctx context.Context, request client.Request) error {
+	_, err := r.Server.Do(ctx, request)
+	if err == nil {
 		return nil
+	} else if status.GetCode(err) == status.NotFound {
+		return fmt.Errorf("POST %s: %w; the server may have an earlier release than this command", request.Path, err)
 	}
-	// Without a key, the server recognizes the entries with a fine clock that an agent or another import has stored. With one, it
-	// keeps the entries that equal one of an earlier batch.
-	var idempotencyKey string
-	if !r.batchRange.Intersect(r.pushedRange).IsEmpty() {
-		idempotencyKey = fmt.Sprint("import-", r.pushedCount)
+	match := rejectionPattern.FindStringSubmatch(err.Error())
+	if match == nil {
+		return err
 	}
-	if body := r.batch.Encode(); r.lastNumber >= r.FirstRowNumber {
-		if err := r.Server.Push(ctx, body, idempotencyKey); err != nil {
-			match := rejectionPattern.FindStringSubmatch(err.Error())
-			if match == nil {
-				return fmt.Errorf("push rows %d to %d: %w; repeat the command, or continue with --from-row %d", r.firstNumber, r.lastNumber, err, r.firstNumber)
-			}
-			count, _ := strconv.ParseInt(match[1], 10, 64) // The pattern matches only digits.
-			r.rejectedCount += count
-			r.firstCause = cmp.Or(r.firstCause, match[2])
-		}
-	}
-	r.pushedRange = r.pushedRange.Union(r.batchRange)
-	r.pushedCount += int64(r.batchCount)
-	r.ReportProgress(Progress{r.pushedCount - r.rejectedCount, r.batchRange.Max})
-	r.batchRange, r.batchBytes, r.batchCount, r.firstNumber = model.EmptyTimeRange, 0, 0, 0
+	count, _ := strconv.ParseInt(match[1], 10, 64) // The pattern matches only digits.
+	r.rejectedCount += count
+	r.firstCause = cmp.Or(r.firstCause, match[2])
 	return nil
 }

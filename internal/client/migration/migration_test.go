@@ -129,6 +129,23 @@ func TestExportRefusesWhatItCannotKeep(t *testing.T) {
 	}
 }
 
+func TestExportRefusesFieldsAmongTheStreamLabels(t *testing.T) {
+	const expression, streamLabels = `{app="}"} |= "}" | json`, `{"app":"}"}`
+	for labels, expectedError := range map[string]string{streamLabels: "", `{"app":"}","status":"500"}`: "those of no stream"} {
+		export, path := newExport(t, nil)
+		export.Query, export.SkipsVerification = client.Query{Expression: expression, End: 2}, true
+		export.Server = newClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.FormValue("match[]") == `{app="}"}` {
+				fmt.Fprintf(writer, `{"data":[%s]}`, streamLabels)
+				return
+			}
+			fmt.Fprintf(writer, `{"data":{"resultType":"streams","result":[{"stream":%s,"values":[["1","a"]]}]}}`, labels)
+		}))
+		_, err := export.WriteFile(t.Context(), path)
+		requireError(t, err, expectedError)
+	}
+}
+
 const (
 	exampleHeader = `{"export":{"version":1}}` + "\n"
 	exampleRow    = `{"timestamp":"2027-01-07T13:04:05Z","labels":{"a":"1"},"line":"x","structuredMetadata":{"b":"2"}}` + "\n"
@@ -137,8 +154,9 @@ const (
 func TestImportReportsInvalidInputAndMissingLines(t *testing.T) {
 	var pushCount atomic.Int64
 	server := newClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasSuffix(request.URL.Path, "/query") {
-			fmt.Fprint(writer, `{"data":{"resultType":"vector","result":[{"metric":{},"value":[0,"1"]}]}}`)
+		if strings.HasSuffix(request.URL.Path, "/query_range") {
+			fmt.Fprint(writer, `{"data":{"resultType":"streams","result":[`+
+				`{"stream":{"a":"1"},"values":[["1799327045000000000","x",{"structuredMetadata":{"b":"2"}}]]}]}}`)
 			return
 		}
 		pushCount.Add(1)
@@ -150,11 +168,11 @@ func TestImportReportsInvalidInputAndMissingLines(t *testing.T) {
 	}{
 		{"", "", 0},
 		{"\ufeff" + exampleRow + "\r\n", "", 1},
-		{exampleRow + exampleRow, "the input has 2 lines, but the server counts 1", 1},
+		{exampleRow + exampleRow, "1 lines are missing", 1},
 		{exampleHeader + exampleRow, "incomplete", 0},
 		{exampleHeader + exampleRow[:30], "incomplete", 0},
 		{exampleHeader + exampleRow + `{"exportedLines":2}`, "had 2 lines, but now has 1", 0},
-		{`{"export":{"version":2}}`, "version 2", 0},
+		{`{"export":{"version":3}}`, "version 3", 0},
 		{exampleRow + "plain text", "row 2: invalid JSON", 0},
 		{strings.Replace(exampleRow, "2027", "2300", 1), "outside the range", 0},
 		{strings.Replace(exampleRow, `"a"`, `"a=\"1\", b"`, 1), "label name", 0},

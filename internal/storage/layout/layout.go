@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/ruler"
 	"ringlog/internal/usage"
+	"ringlog/internal/write/firstarrival"
 )
 
 // Area describes the objects under one key prefix.
@@ -66,6 +67,7 @@ var Areas = []Area{
 		FinishRestore: ruler.FinishRestore, FinishSalvage: ruler.FinishRestore,
 	},
 	{Prefix: audit.KeyPrefix, IsBackedUp: true, ListRoots: audit.ListKeys, LoadSnapshot: newDocumentLoader(audit.VerifyObject)},
+	{Prefix: firstarrival.KeyPrefix, DeleteTenant: firstarrival.DeleteTenant},
 	// The alerts of the rules.
 	{Prefix: "rules/"},
 	{Prefix: "settings/", IsBackedUp: true, HasOwnVerification: true, ListRoots: listSettings, LoadSnapshot: loadSettings},

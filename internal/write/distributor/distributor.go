@@ -61,6 +61,8 @@ type Config struct {
 	GetLifecycle       func(tenant string) tenant.Lifecycle
 	// CheckOwnerUnchanged, unless it is nil, is that of tenant.Registry.
 	CheckOwnerUnchanged func(tenant string, settingsVersion uint64) error
+	// ResolveArrival, unless it is nil, is that of firstarrival.Store.
+	ResolveArrival func(ctx context.Context, tenant string, contentHash uint64, arrival int64) (int64, error)
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
@@ -147,13 +149,15 @@ type Request struct {
 	Body          io.Reader
 	// Batching is the result of WaitForBatch.
 	Batching quorum.Batching
+	// ReliableConnection is nil unless the client never resends a push on a connection that has acknowledged it.
+	ReliableConnection *Connection
 }
 
 // Push stores the valid entries of request, and describes the invalid ones. If it returns no error, every valid entry
 // is durable and searchable (I3). After status.Unavailable or status.Canceled, some entries may be stored; after any
 // other error, none is. It may return before it has read the whole body. It applies each change of the limits that was
 // confirmed before the caller's last Settings.EnsureCurrent.
-func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection, error) {
+func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejection, err error) {
 	if d.config.Rings.Current() == nil {
 		return push.Rejection{}, status.Errorf(status.Unavailable, "this node has not joined a ring yet")
 	}
@@ -171,6 +175,15 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 		return push.Rejection{}, err
 	}
 	j.bodyBytes = int64(len(j.request.Body))
+	if request.ReliableConnection != nil && j.request.KeyHash == 0 {
+		var acknowledge func()
+		j.request.KeyHash, acknowledge = request.ReliableConnection.repeats.selectKeyHash(j.request.Body)
+		defer func() {
+			if err == nil {
+				acknowledge()
+			}
+		}()
+	}
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
 	j.request.Arrival = push.NextArrival(d.config.Clock.Now())
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
@@ -231,6 +244,8 @@ type pushJob struct {
 	request push.Request
 	// settingsVersion is the one in which the push was last authorized.
 	settingsVersion uint64
+	// firstArrival is the result of Config.ResolveArrival, or 0.
+	firstArrival int64
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
 	batching  quorum.Batching

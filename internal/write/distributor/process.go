@@ -30,6 +30,13 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 		sizeLimit = push.RaiseSizeLimit(sizeLimit)
 		encoded, err = d.encode(ctx, j, sizeLimit)
 	}
+	if encoded.untimedHash != 0 {
+		if j.firstArrival, err = d.config.ResolveArrival(ctx, j.state.id, encoded.untimedHash, j.request.Arrival); err != nil {
+			d.countUndecoded(j, outcomeFailed)
+			return push.Rejection{}, newUnavailableError(fmt.Errorf("store the time of a push with an Idempotency-Key and entries without a timestamp: %w", err))
+		}
+		encoded, err = d.encode(ctx, j, sizeLimit)
+	}
 	if err != nil {
 		if isPermanent(status.GetCode(err)) {
 			d.countBytes(j.state, outcomeInvalid, j.bodyBytes)
@@ -56,6 +63,8 @@ type encodedPush struct {
 	rejection   push.Rejection
 	entryCount  int
 	reservation *memory.Reservation
+	// untimedHash is that of push.Batch. If it is not 0, nothing is admitted: the wait for the bucket must hold no core and no buffers.
+	untimedHash uint64
 }
 
 func (e *encodedPush) release() {
@@ -95,14 +104,17 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	}
 	decoder := push.AcquireDecoder()
 	defer decoder.Release()
-	batch, err := decoder.Decode(&j.request, push.Limits{
+	batch, err := decoder.DecodeAttempt(&j.request, push.Limits{
 		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes,
 		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
 		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: checkpoint,
 		IsDeleted: logql.NewDeletionMatcher(deletions, checkpoint),
-	}, sizeLimit)
+	}, sizeLimit, j.firstArrival)
 	if err != nil || batch.EntryCount == 0 {
 		return encodedPush{rejection: batch.Rejection}, err
+	}
+	if batch.UntimedHash != 0 && j.firstArrival == 0 && d.config.ResolveArrival != nil {
+		return encodedPush{untimedHash: batch.UntimedHash}, nil
 	}
 	if err := d.exemptFromExpiries(j.state.id, batch.Runs, checkpoint); err != nil {
 		return encodedPush{}, err

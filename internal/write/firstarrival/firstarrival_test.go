@@ -1,0 +1,77 @@
+package firstarrival
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/goldentest"
+	"ringlog/internal/require"
+	"ringlog/internal/tenant"
+)
+
+func resolveArrival(t *testing.T, store *Store, tenantID string, arrival int64) int64 {
+	t.Helper()
+	resolved, err := store.ResolveArrival(t.Context(), tenantID, 7, arrival)
+	if err != nil {
+		t.Errorf("resolve the arrival %d: %v", arrival, err)
+	}
+	return resolved
+}
+
+func TestI1ConcurrentAttemptsGetOneArrival(t *testing.T) {
+	memory := buckettest.NewMemory()
+	memory.SetHook(buckettest.RepeatRequests(nil))
+	var resolved [8]int64
+	var attempts sync.WaitGroup
+	for index := range resolved {
+		attempts.Go(func() { resolved[index] = resolveArrival(t, New(Config{Bucket: memory}), "acme", int64(1+index)) })
+	}
+	attempts.Wait()
+	for _, arrival := range resolved {
+		require.Equal(t, max(resolved[0], 1), arrival)
+	}
+}
+
+func TestUnavailableBucketGivesNoArrival(t *testing.T) {
+	memory := buckettest.NewMemory()
+	memory.SetHook(func(context.Context, bucket.Operation, string, func() error) error { return errors.New("outage") })
+	if arrival, err := New(Config{Bucket: memory}).ResolveArrival(t.Context(), "acme", 7, 1); err == nil {
+		t.Errorf("expected an error, actual the arrival %d", arrival)
+	}
+}
+
+func TestArrivalLastsUntilItsRetentionOrTheDeletionOfItsTenant(t *testing.T) {
+	memory := buckettest.NewMemory()
+	store := New(Config{
+		Bucket:      memory,
+		ConfirmTime: func(context.Context) (time.Time, error) { return time.Now().Add(48 * time.Hour), nil },
+		GetLimits: func(tenantID string) tenant.Limits {
+			if strings.HasSuffix(tenantID, "Short") {
+				return tenant.Limits{Retention: 24 * time.Hour}
+			}
+			return tenant.DefaultLimits
+		},
+	})
+	expectedArrivals := map[string]int64{"a.Short": 2, "deleted": 2, "deleted2": 1, "Long": 1}
+	for tenantID := range expectedArrivals {
+		resolveArrival(t, store, tenantID, 1)
+	}
+	require.NoError(t, errors.Join(store.deleteExpiredObjects(t.Context()), DeleteTenant(t.Context(), memory, "deleted")))
+	for tenantID, expected := range expectedArrivals {
+		require.Equal(t, expected, resolveArrival(t, store, tenantID, 2))
+	}
+}
+
+func TestStoredArrivalIsPartOfTheFormat(t *testing.T) {
+	memory := buckettest.NewMemory()
+	resolveArrival(t, New(Config{Bucket: memory}), "acme", 1_800_000_000_000_000)
+	data, _, err := memory.Get(t.Context(), "arrivals/acme/0000000000000007", "")
+	require.NoError(t, err)
+	goldentest.RequireBytes(t, "arrival-v1.bin", data)
+}

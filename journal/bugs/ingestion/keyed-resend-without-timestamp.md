@@ -1,0 +1,20 @@
+# A resend with a key and no timestamp was stored again
+
+**Found by** the developers (models), and reproduced by an independent tester (a model): three attempts gave three lines with OTLP, NDJSON, bulk and HEC.
+
+**Cause.** Each attempt gave the entries its own arrival time, which is part of their identity.
+
+**Fix.** Before it stores any entry, a node creates an object with its arrival time under the push's content hash, by a conditional PUT. Every attempt uses the stored time, and
+validates it like any timestamp. The objects last for the tenant's retention. Earlier releases ignore them, so they need no cluster version.
+
+| Rejected | Reason |
+| --- | --- |
+| A cache on the node | It misses a resend through another node, or after a restart |
+| Searching for the first attempt | That may be in progress, or on one replica only |
+| Refusing the push | Agents discard a batch after 400 |
+
+**Cost.** Only for pushes with a key and an entry without a timestamp: a PUT, a second decoding, and 503 while the bucket is unreachable. A node runs 16 such PUTs of a tenant at once.
+A client that sends one constant key now has its equal pushes without timestamps stored once, as those with timestamps are. Backups and moves omit the objects, so a resend across
+a restore or a move is stored again.
+
+**Tests.** `TestI1KeyedPushWithoutTimestampsIsStoredOnce`, `TestI1ConcurrentAttemptsGetOneArrival`, `TestFirstArrivalIsTheTimeOfEntriesWithoutOne`.

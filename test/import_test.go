@@ -1,0 +1,123 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/client"
+	"ringlog/internal/client/migration"
+	"ringlog/internal/localcluster"
+	"ringlog/internal/model"
+)
+
+// importFixture exports and imports the tenants of one cluster. The entries lie within importedDuration after baseTime.
+type importFixture struct {
+	*testing.T
+	url string
+}
+
+const importedDuration = int64(400 * time.Millisecond)
+
+func (f importFixture) newClient(tenant string) *client.Client {
+	created, err := client.New(client.Config{URL: f.url, Tenant: tenant, Retry: client.RetryPolicy{Timeout: time.Minute}})
+	requireNoError(f.T, err)
+	return created
+}
+
+// exportRange takes offsets from baseTime.
+func (f importFixture) exportRange(tenant, selector string, start, end int64) string {
+	var output bytes.Buffer
+	_, err := migration.Export{
+		Server: f.newClient(tenant), Source: tenant, ReportProgress: func(migration.Progress) {},
+		Query: client.Query{Expression: selector, Start: baseTime.UnixNano() + start, End: baseTime.UnixNano() + end},
+	}.WriteStream(f.Context(), &output)
+	requireNoError(f.T, err)
+	return output.String()
+}
+
+func (f importFixture) exportAll(tenant string) string {
+	return f.exportRange(tenant, `{app=~".+"}`, 0, importedDuration)
+}
+
+func (f importFixture) importRows(tenant, rows string) (migration.ImportResult, error) {
+	return migration.Import{Server: f.newClient(tenant), ReportProgress: func(migration.Progress) {}}.PushRows(f.Context(), strings.NewReader(rows))
+}
+
+func (f importFixture) requireImport(tenant, rows string) {
+	f.Helper()
+	if result, err := f.importRows(tenant, rows); err != nil || !result.IsVerified {
+		f.Fatalf("import into %s: expected a verified result, actual %+v and error %v", tenant, result, err)
+	}
+}
+
+// encodeRandomLines returns a push of about 2 MiB, with many equal lines and timestamps in the stream "coarse".
+func encodeRandomLines(random *rand.Rand, lineCount int) []byte {
+	var batch client.Batch
+	for range lineCount {
+		offset := random.Int64N(importedDuration/1e6) * 1e6
+		app := []string{"coarse", "coarse", "tied"}[random.IntN(3)]
+		if app == "tied" {
+			offset++
+		}
+		batch.StartStream(fmt.Appendf(nil, "{app=%q}", app))
+		batch.AddEntry(baseTime.UnixNano()+offset, fmt.Append(nil, random.IntN(3), strings.Repeat("x", 1000)),
+			model.Label{Name: model.DetectedLevelLabel, Value: []string{"", "info"}[random.IntN(2)]})
+	}
+	return batch.Encode()
+}
+
+func TestImportsOfRandomCutsAndConcatenationsStoreEachLineOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	for seed := range uint64(6) {
+		f, random := importFixture{t, cluster.Nodes[seed%3].HTTPURL}, rand.New(rand.NewPCG(seed, 0))
+		source, target := fmt.Sprint("source", seed), fmt.Sprint("target", seed)
+		requireNoError(t, f.newClient(source).Push(t.Context(), encodeRandomLines(random, 2000), ""))
+		// An agent sends a stream with a fine clock to both. Its detected level differs from the one that origins imply.
+		var agentBatch client.Batch
+		agentBatch.StartStream([]byte(`{app="fine"}`))
+		for offset := int64(1); offset < importedDuration; offset += 1e6 {
+			agentBatch.AddEntry(baseTime.UnixNano()+offset, []byte("10:00:00 uvicorn.error INFO connection opened"))
+		}
+		agentBody := agentBatch.Encode()
+		for _, tenant := range []string{source, target} {
+			requireNoError(t, f.newClient(tenant).Push(t.Context(), agentBody, ""))
+		}
+		for range 4 {
+			var rows string
+			for range 1 + random.IntN(3) {
+				start := random.Int64N(importedDuration / 2)
+				selector := []string{`{app=~".+"}`, `{app!="coarse", app!=""}`, `{app="coarse"}`}[random.IntN(3)]
+				rows += f.exportRange(source, selector, start, start+importedDuration/2)
+			}
+			if random.IntN(2) == 0 {
+				f.requireImport(target, rows)
+			} else if _, err := f.importRows(target, rows+f.exportAll(source)[:1000+random.IntN(2e6)]); err == nil || !strings.Contains(err.Error(), "incomplete") {
+				t.Fatalf("seed %d: the import of a cut export has the error %v", seed, err)
+			}
+			// Late lines shift the batches of the next exports.
+			requireNoError(t, f.newClient(source).Push(t.Context(), encodeRandomLines(random, 5), ""))
+		}
+		expected := f.exportAll(source)
+		f.requireImport(target, expected)
+		requireEqual(t, strings.Split(expected, "\n")[1:], strings.Split(f.exportAll(target), "\n")[1:])
+	}
+}
+
+func TestImportKeepsEqualLinesOfTwoSources(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	f := importFixture{t, cluster.Nodes[0].HTTPURL}
+	for _, tenant := range []string{"first", "second"} {
+		cluster.getClient(t, 0, tenant).pushProtobufAt(baseTime, `{app="a"}`, "health check passed")
+	}
+	f.requireImport("both", f.exportAll("first"))
+	if _, err := f.importRows("both", f.exportAll("second")); err == nil || !strings.Contains(err.Error(), "stored more often") {
+		t.Errorf("the import has the error %v; expected a report of the equal line", err)
+	}
+	requireEqual(t, 2, strings.Count(f.exportAll("both"), "health check passed"))
+}
