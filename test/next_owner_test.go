@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"ringlog/internal/localcluster"
 )
 
@@ -68,6 +70,8 @@ func TestRequestIsAuthorizedAgainAfterItsBody(t *testing.T) {
 		uploads = append(uploads, upload{path, http.StatusUnauthorized, client.withToken(operatorToken).startUpload(http.MethodPost, path, jsonType, body)})
 	}
 
+	tail := client.openTail(`{service_name=~".+"}`)
+
 	cluster.runAdmin(t, "token", "revoke", operatorToken.ID).requireExit(0)
 	cluster.runAdmin(t, "tenant", "delete", "acme", "--confirm", "--wait").requireExit(0)
 	cluster.runAdmin(t, "tenant", "resume", "acme").requireExit(0)
@@ -77,6 +81,10 @@ func TestRequestIsAuthorizedAgainAfterItsBody(t *testing.T) {
 		}
 	}
 	requireEqual(t, 0, len(client.queryLines(`{service_name=~".+"}`, "end="+formatTime(time.Now()))))
+	client.push(newStream(labels{"app": "a"}, time.Now(), "new"))
+	if message, err := tail.tryRead(); websocket.CloseStatus(err) == -1 {
+		t.Errorf("the previous owner's tail has the lines %q and the error %v; expected its closure", message.getLines(), err)
+	}
 }
 
 func TestNextOwnerGetsEachOfItsLinesOnce(t *testing.T) {

@@ -1,12 +1,15 @@
 package test
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"ringlog/internal/admin"
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
@@ -109,6 +112,8 @@ func TestNoStoredTokenWorksUntilRepairedTokensAreConfirmed(t *testing.T) {
 	operator := cluster.getClient(t, 0, "").withToken(testToken{Credential: fileCredential})
 	token, operatorToken := operator.createToken("acme", "read", "write"), operator.createToken("", "operator")
 	operatorFlag, client := "--token="+fileCredential, cluster.getClient(t, 1, "").withToken(token)
+	var base admin.SettingsVersion
+	requireNoError(t, json.Unmarshal(operator.send(http.MethodGet, "/admin/settings/version", nil).requireStatus(http.StatusOK).body, &base))
 	store, err := bucket.Open(bucket.Config{URL: cluster.BucketURL, CredentialsFile: cluster.CredentialsFile})
 	requireNoError(t, err)
 	requireNoError(t, store.Delete(t.Context(), "settings/root.json"))
@@ -116,6 +121,9 @@ func TestNoStoredTokenWorksUntilRepairedTokensAreConfirmed(t *testing.T) {
 		requireExit(0, "The authentication mode is token", "ringlog admin token confirm", "no node has confirmed")
 
 	waitUntil(t, "the node has read the repair", func() bool { return client.get("labels").statusCode != http.StatusOK })
+	// This confirmation began before the repair.
+	operator.withHeader(admin.BaseVersionHeader, fmt.Sprint(base.Version)).send(http.MethodPost, "/admin/tokens/confirm", nil).
+		requireStatus(http.StatusPreconditionFailed)
 	cluster.runAdmin(t, "--token="+operatorToken.Credential, "token", "confirm").requireExit(1, "--operator-token-file")
 	pushed := newStream(labels{"app": "a"}, baseTime, "line")
 	client.get("labels").requireStatus(http.StatusServiceUnavailable, "ringlog admin token confirm")

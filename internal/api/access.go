@@ -148,10 +148,10 @@ func (a *Access) updateSettings(ctx context.Context, credential string) error {
 
 // reauthorizeTail admits one more message of an open tail. It waits out status.Unavailable until ctx ends, since most clients
 // do not reconnect.
-func (a *Access) reauthorizeTail(ctx context.Context, request *http.Request) error {
+func (a *Access) reauthorizeTail(ctx context.Context, request *http.Request, authorization *tenantAuthorization) error {
 	backoff := wait.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
 	for {
-		_, err := a.authorizeTenant(request.WithContext(ctx), tenant.ScopeRead)
+		err := authorization.authorizeRequest(a, request.WithContext(ctx))
 		if err == nil || status.GetCode(err) != status.Unavailable || !wait.Sleep(ctx, backoff.Next()) {
 			return err
 		}

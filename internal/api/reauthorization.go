@@ -37,25 +37,28 @@ func (a *Access) authorizeRepeatably(request *http.Request, authorize func(*Acce
 	})), nil
 }
 
-// authorizeTenantRepeatably is authorizeRepeatably for authorizeTenant. A repetition also fails if the tenant was deleted and resumed,
-// which no revocation shows for a request without a token.
-func (a *Access) authorizeTenantRepeatably(request *http.Request, scope tenant.Scope) (_ *http.Request, tenantID string, err error) {
+// tenantAuthorization is the authorization of one request. After its first success, it is safe for concurrent use.
+type tenantAuthorization struct {
+	scope tenant.Scope
+	// tenantID and deletionID are set by the first success.
+	tenantID, deletionID string
+}
+
+// authorizeRequest is Access.authorizeTenant. A repetition also fails if the tenant was deleted and resumed, which no revocation
+// shows for a request without a token.
+func (t *tenantAuthorization) authorizeRequest(access *Access, request *http.Request) error {
+	tenantID, err := access.authorizeTenant(request, t.scope)
+	if err != nil {
+		return err
+	}
 	var deletionID string
-	request, err = a.authorizeRepeatably(request, func(access *Access, request *http.Request) error {
-		id, err := access.authorizeTenant(request, scope)
-		if err != nil {
-			return err
-		}
-		var currentDeletionID string
-		if a.GetLifecycle != nil {
-			currentDeletionID = a.GetLifecycle(id).GetTenantDeletionID()
-		}
-		if tenantID == "" {
-			tenantID, deletionID = id, currentDeletionID
-		} else if currentDeletionID != deletionID {
-			return status.Errorf(status.PermissionDenied, "tenant %q was deleted during the request", id)
-		}
-		return nil
-	})
-	return request, tenantID, err
+	if access.GetLifecycle != nil {
+		deletionID = access.GetLifecycle(tenantID).GetTenantDeletionID()
+	}
+	if t.tenantID == "" {
+		t.tenantID, t.deletionID = tenantID, deletionID
+	} else if deletionID != t.deletionID {
+		return status.Errorf(status.PermissionDenied, "tenant %q was deleted during the request", tenantID)
+	}
+	return nil
 }

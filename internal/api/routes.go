@@ -88,5 +88,5 @@ func (s *server) registerAdminRoutes() {
 	s.handleOperator("POST /admin/tokens", s.serveTokenCreation)
 	s.handleOperator("POST /admin/tokens/bulk", s.withBulkBody(s.serveBulkTokenCreation))
 	s.handleOperator("DELETE /admin/tokens/{id}", s.serveTokenRevocation)
-	s.handleOperator("POST /admin/tokens/confirm", s.serveTokenConfirmation)
+	s.handleOperator("POST /admin/tokens/confirm", s.withBaseVersion(s.serveTokenConfirmation))
 }

@@ -184,10 +184,12 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, serve tenantHa
 
 func (s *server) requireTenant(scope tenant.Scope, serve tenantHandler) handler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		request, tenantID, err := s.Access.authorizeTenantRepeatably(request, scope)
+		authorization := &tenantAuthorization{scope: scope}
+		request, err := s.Access.authorizeRepeatably(request, authorization.authorizeRequest)
 		if err != nil {
 			return err
 		}
+		tenantID := authorization.tenantID
 		if err := httpserver.AdmitTenant(request.Context(), tenantID); err != nil {
 			return err
 		}

@@ -79,18 +79,18 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 	if err := applySubprotocols(request.Header); err != nil {
 		return err
 	}
-	tenantID, err := s.Access.authorizeTenant(request, tenant.ScopeRead)
-	if err != nil {
+	authorization := &tenantAuthorization{scope: tenant.ScopeRead}
+	if err := authorization.authorizeRequest(&s.Access, request); err != nil {
 		return err
 	}
 	if err := s.Clock.WaitUntilTrusted(request.Context()); err != nil {
 		return err
 	}
 	var opened *tail.Tail
-	err = s.admitRead(s.controlQuery(func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
+	err := s.admitRead(s.controlQuery(func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
 		opened, err = s.openTail(writer, request, tenantID)
 		return err
-	}))(writer, request, tenantID)
+	}))(writer, request, authorization.tenantID)
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 	// Accept refuses an Origin that differs from Host, and writes its own error responses.
 	output := &tailOutput{ResponseWriter: writer}
 	if connection, err := websocket.Accept(output, request, &websocket.AcceptOptions{Subprotocols: []string{tailSubprotocol}}); err == nil {
-		s.runTail(request, connection, output, opened)
+		s.runTail(request, authorization, connection, output, opened)
 	}
 	return nil
 }
@@ -132,7 +132,7 @@ func (s *server) openTail(writer http.ResponseWriter, request *http.Request, ten
 }
 
 // runTail sends the messages of opened until the client disconnects or an error closes the connection.
-func (s *server) runTail(request *http.Request, connection *websocket.Conn, output *tailOutput, opened *tail.Tail) {
+func (s *server) runTail(request *http.Request, authorization *tenantAuthorization, connection *websocket.Conn, output *tailOutput, opened *tail.Tail) {
 	// The end of a context that a read or write uses closes the connection without a reason.
 	connectionContext, endConnection := context.WithCancel(context.WithoutCancel(request.Context()))
 	defer endConnection()
@@ -151,7 +151,7 @@ func (s *server) runTail(request *http.Request, connection *websocket.Conn, outp
 		writeContext, cancelWrite := context.WithTimeout(connectionContext, tailWriteTimeout)
 		defer cancelWrite()
 		// The message was read before this check, so it has no line that was pushed after a confirmed revocation.
-		if err := s.Access.reauthorizeTail(writeContext, request); err != nil {
+		if err := s.Access.reauthorizeTail(writeContext, request, authorization); err != nil {
 			return err
 		}
 		message, err := opened.OmitDeleted(message)

@@ -159,7 +159,7 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	}
 	b.validateEntry(storedTimestamp, line)
 	if b.limits.IsDeleted != nil {
-		b.rejectDeletedEntry(storedTimestamp, line)
+		b.rejectDeletedEntry(storedTimestamp, timestamp != storedTimestamp, line)
 	}
 	rawBytes := int64(len(line) + metadata.rawBytes)
 	level := levelRejected
@@ -203,12 +203,15 @@ func (b *builder) validateEntry(timestamp int64, line []byte) {
 	}
 }
 
-func (b *builder) rejectDeletedEntry(timestamp int64, line []byte) {
+func (b *builder) rejectDeletedEntry(timestamp int64, isDefaultTimestamp bool, line []byte) {
 	if b.problem != "" || b.stream.isInvalid {
 		return
 	}
 	isDeleted, err := b.limits.IsDeleted(b.stream.key, timestamp, line)
-	if b.fail(err); isDeleted {
+	if b.fail(err); isDeleted && isDefaultTimestamp && timestamp == b.arrival*int64(time.Microsecond) {
+		// The clock that has set the end of the deletion is ahead of this one, so a retry gets a later timestamp.
+		b.fail(status.Errorf(status.Unavailable, "a delete request of the tenant ends after the arrival of a line without a timestamp; repeat the push"))
+	} else if isDeleted {
 		b.invalidate("a delete request of the tenant selects the line with timestamp %d", timestamp)
 	}
 }
