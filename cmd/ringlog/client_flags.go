@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"ringlog/internal/client"
+	"ringlog/internal/model"
 )
 
 const (
@@ -67,7 +68,7 @@ func (f *clientFlags) getConfig() client.Config {
 	return client.Config{
 		URL:        cmp.Or(f.url, os.Getenv("RINGLOG_URL"), defaultServerURL),
 		Tenant:     cmp.Or(f.tenant, os.Getenv("RINGLOG_TENANT")),
-		Token:      cmp.Or(f.token, os.Getenv("RINGLOG_TOKEN")),
+		Token:      model.TrimToken(cmp.Or(f.token, os.Getenv("RINGLOG_TOKEN"))),
 		Retry:      client.RetryPolicy{Timeout: f.retryTimeout, SilenceTimeout: silenceTimeout, ShouldRetry: shouldRetry},
 		HTTPClient: &http.Client{Transport: transport},
 

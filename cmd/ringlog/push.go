@@ -78,7 +78,7 @@ standard input have job="stdin". --label adds to these or replaces them; an empt
 			skippedCount += report.skippedCount
 		}
 		if skippedCount > 0 {
-			return fmt.Errorf("skipped %s; all other lines are stored", english.Plural(skippedCount, "overlong line", ""))
+			return fmt.Errorf("skipped %s; all other lines are stored", english.Plural(skippedCount, "line", ""))
 		}
 		return nil
 	}

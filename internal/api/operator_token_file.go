@@ -6,6 +6,9 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"unicode"
+
+	"ringlog/internal/model"
 )
 
 // minOperatorTokenLength keeps a token that an operator chose from being guessable.
@@ -38,7 +41,10 @@ func readOperatorToken(path string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("read --operator-token-file: %w", err)
 	}
-	token := strings.TrimSpace(string(content))
+	token := model.TrimToken(string(content))
+	if strings.ContainsFunc(token, unicode.IsControl) {
+		return "", fmt.Errorf("the token in %s has a line break or a control character; save it as one line of UTF-8", path)
+	}
 	if len(token) < minOperatorTokenLength {
 		return "", fmt.Errorf("the token in %s must have at least %d characters", path, minOperatorTokenLength)
 	}

@@ -6,8 +6,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"ringlog/internal/tenant"
+	"path/filepath"
+	"strings"
 	"testing"
+
+	"ringlog/internal/require"
+	"ringlog/internal/tenant"
 )
 
 func TestOnlyTheCurrentTokenOfTheFileIsAccepted(t *testing.T) {
@@ -42,4 +46,17 @@ func TestOnlyTheCurrentTokenOfTheFileIsAccepted(t *testing.T) {
 	requireOnlyToken("none", writeToken("token", shortToken))
 	requireOnlyToken(thirdToken, writeToken("token", thirdToken))
 	requireOnlyToken("none", os.Remove("token"))
+}
+
+func TestOperatorTokenFileIsReadAsEditorsSaveIt(t *testing.T) {
+	const token = "first-0123456789"
+	path := filepath.Join(t.TempDir(), "token")
+	for content, isValid := range map[string]bool{
+		"\ufeff" + token + "\r\n": true, token + "\n" + token + "\n": false, "\xff\xfe" + strings.Join(strings.Split(token, ""), "\x00"): false,
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		if actual, err := readOperatorToken(path); isValid && actual != token || isValid != (err == nil) {
+			t.Errorf("the file %q gives the token %q and the error %v", content, actual, err)
+		}
+	}
 }

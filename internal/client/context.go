@@ -91,7 +91,9 @@ func (p *ContextPrinter) fetchNeighbors(ctx context.Context, stream *streamConte
 	timestamp := match.Timestamp
 	leading := Query{Start: max(timestamp-maxContextDistance, 0), End: timestamp, Limit: p.count + 1}
 	trailing := Query{Start: timestamp + 1, End: timestamp + maxContextDistance, Limit: p.count + 1, Forward: true}
-	names, err := p.client.ListLabelNames(ctx, Query{Expression: match.Labels.String(), Start: leading.Start, End: trailing.End})
+	names, err := fetchInParts(Query{Expression: match.Labels.String(), Start: leading.Start, End: trailing.End}, func(part Query) ([]string, error) {
+		return p.client.ListLabelNames(ctx, part)
+	})
 	// Empty values exclude the streams that have further labels.
 	matchers := match.Labels.Map()
 	for _, name := range names {
@@ -99,9 +101,12 @@ func (p *ContextPrinter) fetchNeighbors(ctx context.Context, stream *streamConte
 	}
 	fetchEntries := func(query Query) (entries []Entry) {
 		if query.Expression = model.LabelsFromMap(matchers).String(); err == nil {
-			for page, pageError := range p.client.QueryPages(ctx, query, MaxPageSize) {
-				entries, err = append(entries, page.Entries...), pageError
-			}
+			entries, err = fetchInParts(query, func(part Query) (entries []Entry, err error) {
+				for page, pageError := range p.client.QueryPages(ctx, part, MaxPageSize) {
+					entries, err = append(entries, page.Entries...), pageError
+				}
+				return entries, err
+			})
 		}
 		return entries
 	}

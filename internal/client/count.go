@@ -25,6 +25,26 @@ func SplitRange(start, end int64, err error) (middle int64, isSplit bool) {
 	return middle - middle%int64(time.Millisecond), err != nil && end-start >= minSplitDuration && needsShorterRange(err)
 }
 
+// fetchInParts returns the results of fetch for query, in its direction and up to its limit. It divides a range that exceeds a limit
+// of the server.
+func fetchInParts[Element any](query Query, fetch func(Query) ([]Element, error)) ([]Element, error) {
+	found, err := fetch(query)
+	middle, isSplit := SplitRange(query.Start, query.End, err)
+	if !isSplit {
+		return found, err
+	}
+	first, second := query, query
+	if first.End, second.Start = middle, middle; !query.Forward {
+		first, second = second, first
+	}
+	if found, err = fetchInParts(first, fetch); err != nil || query.Limit > 0 && len(found) == query.Limit {
+		return found, err
+	}
+	second.Limit = max(query.Limit-len(found), 0)
+	others, err := fetchInParts(second, fetch)
+	return append(found, others...), err
+}
+
 // CountEntries returns the number of entries of a log query with start <= timestamp < end. It divides a range that exceeds a limit of
 // the server. expression is a result of logql.ParseSelectingQuery.
 func (c *Client) CountEntries(ctx context.Context, expression string, start, end int64) (count int64, _ error) {

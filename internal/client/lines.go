@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"iter"
 	"regexp"
@@ -21,6 +22,8 @@ const (
 	batchBytes = 960 << 10
 	// entryOverheadBytes approximates the encoded size of an empty line.
 	entryOverheadBytes = 20
+	// maxUnreadLines bounds the skipped lines of a batch.
+	maxUnreadLines = 1000
 	// batchDelay is the longest time that a line waits for others to share its push.
 	batchDelay = 100 * time.Millisecond
 )
@@ -29,7 +32,7 @@ const (
 type LineObserver interface {
 	// AddStored is called after each push.
 	AddStored(lineCount, byteCount int)
-	// AddSkipped is called for each line that is too long to be stored.
+	// AddSkipped is called for each line that is too long to be stored, or is not text.
 	AddSkipped(lineNumber int, cause string)
 }
 
@@ -66,8 +69,13 @@ type lineBatch struct {
 	body      []byte
 	lines     []batchedLine
 	byteCount int
-	// unreadNumbers holds the numbers of the lines that exceed textinput.MaxLineBytes.
-	unreadNumbers []int
+	// unreadLines holds the lines that exceed textinput.MaxLineBytes, or are not text.
+	unreadLines []unreadLine
+}
+
+type unreadLine struct {
+	number int
+	cause  string
 }
 
 type batchedLine struct{ number, byteCount int }
@@ -77,8 +85,8 @@ var lineLimitPattern = regexp.MustCompile(`^400 [^:]*: (\d+) entries rejected, \
 
 // pushBatch stores the lines of batch, except those that are too long.
 func (c *Client) pushBatch(ctx context.Context, batch lineBatch, observer LineObserver) error {
-	for _, number := range batch.unreadNumbers {
-		observer.AddSkipped(number, fmt.Sprintf("it is longer than %d bytes", textinput.MaxLineBytes))
+	for _, line := range batch.unreadLines {
+		observer.AddSkipped(line.number, line.cause)
 	}
 	if len(batch.lines) == 0 {
 		return nil
@@ -130,26 +138,48 @@ func (q *lineQueue) readLines(lines iter.Seq2[textinput.Line, error]) error {
 	var timestamp int64
 	for line, err := range lines {
 		timestamp = max(timestamp+1, time.Now().UnixNano())
-		if err != nil || !q.addLine(timestamp, line) {
+		var isOpen bool
+		// One such line must not end the program that writes to a pipe.
+		if nonText, isNonText := errors.AsType[*textinput.NonTextError](err); isNonText && nonText.LineNumber > 1 {
+			isOpen = q.skipLine(nonText.LineNumber, "it is "+nonText.Describe())
+		} else if err != nil {
 			return err
+		} else if line.IsTooLong {
+			isOpen = q.skipLine(line.Number, fmt.Sprintf("it is longer than %d bytes", textinput.MaxLineBytes))
+		} else {
+			isOpen = q.addLine(timestamp, line)
+		}
+		if !isOpen {
+			break
 		}
 	}
 	return nil
+}
+
+// skipLine is addLine for a line that is only reported.
+func (q *lineQueue) skipLine(number int, cause string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waitForSpace(func() bool { return len(q.pending.unreadLines) < maxUnreadLines })
+	q.pending.unreadLines = append(q.pending.unreadLines, unreadLine{number, cause})
+	return !q.isClosed
+}
+
+// waitForSpace requires q.mutex.
+func (q *lineQueue) waitForSpace(hasSpace func() bool) {
+	for !hasSpace() && !q.isClosed {
+		q.fullSignal.Notify()
+		q.spaceCondition.Wait()
+	}
 }
 
 // addLine waits until line fits in the batch, adds it, and reports whether the queue is still open.
 func (q *lineQueue) addLine(timestamp int64, line textinput.Line) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if line.IsTooLong {
-		q.pending.unreadNumbers = append(q.pending.unreadNumbers, line.Number)
-		return !q.isClosed
-	}
-	for len(q.pending.lines) > 0 && !q.isClosed &&
-		q.pending.byteCount+len(line.Text)+(len(q.pending.lines)+1)*entryOverheadBytes > batchBytes {
-		q.fullSignal.Notify()
-		q.spaceCondition.Wait()
-	}
+	q.waitForSpace(func() bool {
+		return len(q.pending.lines) == 0 || q.pending.byteCount+len(line.Text)+(len(q.pending.lines)+1)*entryOverheadBytes <= batchBytes
+	})
 	if len(q.pending.lines) == 0 {
 		q.encoder.StartStream(q.labels)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/klauspost/compress/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -68,10 +69,11 @@ func (c *lineCounter) AddSkipped(lineNumber int, _ string) {
 
 func TestPushLinesStoresEveryReadableLineBeforeAnError(t *testing.T) {
 	client, lines := newPushReceiver(t)
-	input := "\n" + strings.Repeat("x", textinput.MaxLineBytes+1) + "\n" + strings.Repeat("same\n", 200_000) + "\xff\n"
+	input := "\n" + strings.Repeat("x", textinput.MaxLineBytes+1) + "\n" + strings.Repeat("same\n", 200_000)
 	var counter lineCounter
-	err := client.PushLines(t.Context(), textinput.ReadLines(strings.NewReader(input), textinput.UTF8), newStreamLabels("a"), &counter)
-	if err == nil || !strings.Contains(err.Error(), "line 200003 is not UTF-8") {
+	reader := io.MultiReader(strings.NewReader(input), iotest.ErrReader(io.ErrClosedPipe))
+	err := client.PushLines(t.Context(), textinput.ReadLines(reader, textinput.UTF8), newStreamLabels("a"), &counter)
+	if err == nil || !strings.Contains(err.Error(), "read line 200003") {
 		t.Errorf("error is %v; expected one for the last line", err)
 	}
 	var actual []string
@@ -127,5 +129,22 @@ func TestPushLinesKeepsIncompressibleBodiesWithinOneMebibyte(t *testing.T) {
 		if err := client.PushLines(t.Context(), lines, newStreamLabels("a"), &counter); err != nil || counter.storedCount != lineCount {
 			t.Errorf("lines of %d bytes: stored %d of %d, with error %v", lineBytes, counter.storedCount, lineCount, err)
 		}
+	}
+}
+
+func TestPushLinesSkipsALaterLineThatIsNotText(t *testing.T) {
+	client, lines := newPushReceiver(t)
+	pushText := func(input string, counter *lineCounter) error {
+		return client.PushLines(t.Context(), textinput.ReadLines(strings.NewReader(input), textinput.UTF8), newStreamLabels("a"), counter)
+	}
+	var counter lineCounter
+	if err := pushText("GET /a\nGET /b\x00.png\nGET /\xff\nGET /c\n", &counter); err != nil || counter.storedCount != 2 || !slices.Equal(counter.skippedNumbers, []int{2, 3}) {
+		t.Fatalf("expected 2 stored lines and the lines 2 and 3 skipped, actual %+v and error %v", counter, err)
+	}
+	if actual := []string{<-lines, <-lines}; !slices.Equal([]string{"GET /a", "GET /c"}, actual) {
+		t.Errorf("received %q", actual)
+	}
+	if err := pushText("a\x00b\x00\nc\n", &lineCounter{}); err == nil || len(lines) > 0 {
+		t.Errorf("an input that does not begin with text: expected an error and no line, actual %v and %d lines", err, len(lines))
 	}
 }

@@ -1,5 +1,7 @@
 package model
 
+import "strings"
+
 // ByteOrderMark is U+FEFF in UTF-8.
 const ByteOrderMark = "\ufeff"
 
@@ -28,3 +30,6 @@ func TrimFraming[Text string | []byte](line Text) Text {
 	}
 	return skipFramingBytes(line)
 }
+
+// TrimToken removes what an editor adds to the file of a token: a byte order mark, and white space.
+func TrimToken(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, ByteOrderMark)) }

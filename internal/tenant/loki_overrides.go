@@ -34,7 +34,7 @@ var lokiKeys = map[string]lokiKey{
 var (
 	lokiZeroPattern = regexp.MustCompile(`^0+(\.0+)? ?[A-Za-z]{0,3}$`)
 	// Loki's KB has 1,024 bytes.
-	lokiSizePattern = regexp.MustCompile(`(?i)^([\d.]+ ?[KMGTP])B$`)
+	lokiSizePattern = regexp.MustCompile(`(?i)^([\d.]+ ?[KMGTP])B?$`)
 )
 
 // lokiSection is one tenant's part of Loki's overrides file.

@@ -62,7 +62,7 @@ func TestInvalidTenantFileIsRefused(t *testing.T) {
 		"{overrides: {a: {}}, tenants: {a: {}}}":             "in both",
 		"override: {a: {}}":                                  `unknown key "override"`,
 		"tenants: {a: {ingestion_rate_mb: 4}}":               `unknown key "ingestion_rate_mb"`,
-		"overrides: {a: {retention_stream: [{period: 1d}]}}": "rule 1",
+		"overrides: {a: {retention_stream: [{period: 1d}]}}": "line 1: parse error",
 	} {
 		if _, err := ParseTenantFile([]byte(content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: expected an error with %q, actual %v", content, expected, err)
@@ -88,4 +88,30 @@ func FuzzParseTenantFile(f *testing.F) {
 			checkEqual(t, section, stored)
 		}
 	})
+}
+
+func TestRetentionRulesMayUseAliasesAndErrorsNameTheirLine(t *testing.T) {
+	const start = "overrides:\n  a:\n    retention_stream:\n      - &debug {selector: '{level=\"debug\"}', period: 48h}\n  b:\n    retention_stream:\n      - "
+	for _, rule := range []string{"*debug", "{<<: *debug, priority: 0}"} {
+		file, err := ParseTenantFile([]byte(start + rule))
+		requireNoError(t, err)
+		if expected, actual := file.Tenants["a"].StreamRetention, file.Tenants["b"].StreamRetention; expected != actual || actual.String() == "" {
+			t.Errorf("%s: expected %s, actual %s", rule, expected, actual)
+		}
+	}
+	for _, rule := range []string{`{<<: *debug, priority: "1"}`, `{<<: *debug, priorty: 1}`, `{<<: *debug, period: 1h}`} {
+		if _, err := ParseTenantFile([]byte(start + rule)); err == nil || !strings.Contains(err.Error(), "line 7") {
+			t.Errorf("%s: expected an error that names line 7, actual %v", rule, err)
+		}
+	}
+}
+
+func TestLokiSizesHaveBinaryUnitsInEachSpelling(t *testing.T) {
+	for _, size := range []string{"256KB", "256kb", "256K", "256 k", "256KiB"} {
+		file, err := ParseTenantFile([]byte("overrides: {a: {max_line_size: " + size + "}}"))
+		requireNoError(t, err)
+		if actual := file.Tenants["a"].MaxLineBytes; actual != 256<<10 {
+			t.Errorf("%s: expected %d, actual %d", size, 256<<10, actual)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -14,7 +15,6 @@ import (
 
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
-	"ringlog/internal/yamlguard"
 )
 
 // A stream retention exists only as an override in the bucket, and every change of it needs a confirmation (I10). Pushes,
@@ -93,16 +93,36 @@ func (s *StreamRetention) UnmarshalJSON(data []byte) error {
 
 // UnmarshalYAML accepts a list or, as on a command line, a string that holds one.
 func (s *StreamRetention) UnmarshalYAML(node *yaml.Node) (err error) {
-	text := []byte(node.Value)
-	if node.Kind != yaml.ScalarNode {
-		yamlguard.QuoteBlockScalars(node)
-		text, err = yaml.Marshal(node)
-	}
 	var rules []retentionRule
-	if err := cmp.Or(err, decodeStrictYAML(text, &rules)); err != nil {
+	if node.Kind == yaml.ScalarNode {
+		err = decodeStrictYAML([]byte(node.Value), &rules)
+	} else {
+		err = node.Decode(&rules)
+	}
+	if err != nil {
 		return err
 	}
 	return s.setRules(rules)
+}
+
+// UnmarshalYAML refuses unknown keys, which yaml.Node.Decode would ignore, and names the line of an invalid rule.
+func (r *retentionRule) UnmarshalYAML(node *yaml.Node) error {
+	type fields retentionRule
+	var decoded struct {
+		Known   fields               `yaml:",inline"`
+		Unknown map[string]yaml.Node `yaml:",inline"`
+	}
+	if err := node.Decode(&decoded); err != nil {
+		return err
+	}
+	*r = retentionRule(decoded.Known)
+	if len(decoded.Unknown) > 0 {
+		return fmt.Errorf("line %d: unknown key %.100q", node.Line, slices.Min(slices.Collect(maps.Keys(decoded.Unknown))))
+	}
+	if err := r.validate(); err != nil {
+		return fmt.Errorf("line %d: %w", node.Line, err)
+	}
+	return nil
 }
 
 func (f *File) checkNoStreamRetention() error {

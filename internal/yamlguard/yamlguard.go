@@ -101,13 +101,3 @@ func (t Text) MarshalYAML() (any, error) {
 	}
 	return &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: string(t)}, nil
 }
-
-// QuoteBlockScalars makes the encoder write the block scalars under node in double quotes.
-func QuoteBlockScalars(node *yaml.Node) {
-	if node.Style&(yaml.LiteralStyle|yaml.FoldedStyle) != 0 {
-		node.Style = yaml.DoubleQuotedStyle
-	}
-	for _, child := range node.Content {
-		QuoteBlockScalars(child)
-	}
-}

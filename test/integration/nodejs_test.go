@@ -68,7 +68,7 @@ func TestNodeJSPipelineDeliversEachLineAcrossARestart(t *testing.T) {
 			}()
 			require.NoError(t, localcluster.StartProcesses(t.Context(), cluster.Nodes[0]))
 
-			if err := push.Wait(); !strings.Contains(messages.String(), "skipped 1 overlong line; all other lines are stored") {
+			if err := push.Wait(); !strings.Contains(messages.String(), "skipped 1 line; all other lines are stored") {
 				t.Fatalf("ringlog push: %v\n%s", err, &messages)
 			}
 			require.Equal(t, formatNumbers(lineCount), listOrderNumbers(t, cluster.Nodes[1]))

@@ -37,7 +37,22 @@ type Line struct {
 	IsUnterminated bool
 }
 
-// ReadLines yields the lines of input, and stops after the first error.
+// NonTextError is the error for a line that is not text in the input's encoding.
+type NonTextError struct {
+	LineNumber          int
+	encodingName, cause string
+}
+
+func (e *NonTextError) Error() string {
+	return fmt.Sprintf("line %d is %s", e.LineNumber, e.Describe())
+}
+
+// Describe returns the error without the line's number.
+func (e *NonTextError) Describe() string {
+	return fmt.Sprintf("not %s text: %s; name the encoding with --encoding, or store the bytes with --encoding raw", e.encodingName, e.cause)
+}
+
+// ReadLines yields the lines of input. It stops after an error, unless that is a *NonTextError for another line than the first.
 func ReadLines(input io.Reader, encoding Encoding) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		reader, err := decompress(input, encoding.name == rawName)
@@ -79,9 +94,11 @@ func scanLines(reader io.Reader, encoding Encoding, yield func(Line, error) bool
 				text = trimIncompleteCharacter(text)
 			}
 			if cause := encoding.describeInvalidLine(text, !splitter.isAtEnd); cause != "" {
-				yield(Line{IsUnterminated: line.IsUnterminated}, fmt.Errorf(
-					"line %d is not %s text: %s; name the encoding with --encoding, or store the bytes with --encoding raw", number, encoding.name, cause))
-				return nil
+				line.Text = nil
+				if !yield(line, &NonTextError{number, encoding.name, cause}) || number == 1 {
+					return nil
+				}
+				continue
 			}
 			if splitter.isAtEnd && len(line.Text) == 0 {
 				continue
