@@ -39,6 +39,14 @@ func TestLateCommandUndoesNoLaterOne(t *testing.T) {
 	for index := range cluster.Nodes {
 		sendDelayed(cluster.getClient(t, index, "")).requireStatus(http.StatusPreconditionFailed, "acme/retention")
 	}
+	// Without the header, a node cannot tell whether a request is delayed.
+	for _, request := range [][3]string{
+		{http.MethodPatch, "/admin/tenants/acme", `{"retention":"1d"}`}, {http.MethodDelete, "/admin/tenants/acme"}, {http.MethodPost, "/admin/tenants/acme/delete"},
+	} {
+		cluster.getClient(t, 0, "").send(request[0], request[1]+"?confirm=true", []byte(request[2])).
+			requireStatus(http.StatusPreconditionRequired, admin.BaseVersionHeader)
+	}
+	cluster.getClient(t, 0, "").send(http.MethodPatch, "/admin/tenants/acme?confirm=true", []byte(`{"max_line_bytes":9}`)).requireStatus(http.StatusOK)
 	cluster.getClient(t, 0, "").send(http.MethodGet, "/admin/tenants/acme", nil).requireStatus(http.StatusOK, "90d")
 
 	// Commands that run at the same time may apply in any order.

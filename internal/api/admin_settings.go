@@ -22,9 +22,20 @@ func (s *server) withBaseVersion(serve handler) handler {
 		if err := s.Access.EnsureCurrentSettings(request.Context()); err != nil {
 			return err
 		}
-		err := serve(writer, request.WithContext(tenant.WithBaseVersion(request.Context(), s.Tenants.GetVersion())))
-		if err != nil && status.GetCode(err) == status.PreconditionFailed {
+		// The request may be much older than this version, so its confirmation does not apply.
+		unconfirmed := request.Clone(tenant.WithBaseVersion(request.Context(), s.Tenants.GetVersion()))
+		if query := request.URL.Query(); isConfirmed(request) {
+			query.Set(admin.ConfirmParameter, "false")
+			unconfirmed.URL.RawQuery = query.Encode()
+		}
+		err := serve(writer, unconfirmed)
+		switch {
+		case err == nil:
+		case status.GetCode(err) == status.PreconditionFailed:
 			return status.Errorf(status.Conflict, "%w", err) // The client has sent no precondition.
+		case status.GetCode(err) == status.Conflict && isConfirmed(request):
+			return status.Errorf(status.PreconditionRequired, "confirm=true needs the header %s with the result of GET /admin/settings/version: %w",
+				admin.BaseVersionHeader, err)
 		}
 		return err
 	}

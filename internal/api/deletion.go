@@ -23,9 +23,9 @@ func (s *server) registerDeletionRoutes() {
 		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, s.auditTenantChanges(s.admitRead(serve)))
 	}
 	handle(http.MethodGet, s.serveDeleteRequestList)
-	handle(http.MethodPost, s.serveDeleteRequest)
-	handle(http.MethodPut, s.serveDeleteRequest)
-	handle(http.MethodDelete, s.serveDeleteCancellation)
+	handle(http.MethodPost, s.withTenantBaseVersion(s.serveDeleteRequest))
+	handle(http.MethodPut, s.withTenantBaseVersion(s.serveDeleteRequest))
+	handle(http.MethodDelete, s.withTenantBaseVersion(s.serveDeleteCancellation))
 	s.registerLifecycleRoutes()
 }
 
@@ -77,13 +77,16 @@ func (p *parameters) getDeletion() model.Deletion {
 	return deletion
 }
 
-func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	return s.withBaseVersion(func(writer http.ResponseWriter, request *http.Request) error {
-		return s.addDeleteRequest(writer, request, tenantID)
-	})(writer, request)
+// withTenantBaseVersion is withBaseVersion for a tenantHandler.
+func (s *server) withTenantBaseVersion(serve tenantHandler) tenantHandler {
+	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+		return s.withBaseVersion(func(writer http.ResponseWriter, request *http.Request) error {
+			return serve(writer, request, tenantID)
+		})(writer, request)
+	}
 }
 
-func (s *server) addDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
 	parameters := s.parseParameters(writer, request)
 	deletion := parameters.getDeletion()
 	if parameters.err != nil {

@@ -23,7 +23,8 @@ type Exclusion struct {
 	ArrivalEnd int64
 }
 
-func (e *Exclusion) matchesStream(key model.StreamKey) bool {
+// MatchesStream reports whether e applies to the stream key.
+func (e *Exclusion) MatchesStream(key model.StreamKey) bool {
 	return e.Selector.Matches(key) && !slices.ContainsFunc(e.ExemptSelectors, func(exempt model.Selector) bool { return exempt.Matches(key) })
 }
 
@@ -46,7 +47,7 @@ func (e Exclusions) ContainsRange(timeRange model.TimeRange) bool {
 // Contains reports whether e excludes entry of the stream key.
 func (e Exclusions) Contains(key model.StreamKey, entry *model.Entry) bool {
 	return slices.ContainsFunc(e, func(exclusion Exclusion) bool {
-		return exclusion.TimeRange.Contains(entry.Timestamp) && exclusion.matchesStream(key) &&
+		return exclusion.TimeRange.Contains(entry.Timestamp) && exclusion.MatchesStream(key) &&
 			(exclusion.ArrivalEnd == 0 || entry.GetLastArrival() < exclusion.ArrivalEnd) &&
 			(exclusion.MatchLine == nil || exclusion.MatchLine(entry.Line, nil))
 	})
@@ -58,7 +59,7 @@ func (e Exclusions) ExemptEntries(run model.Run) {
 	entries := run.Entries
 	for index := len(e) - 1; index >= 0; index-- {
 		count := sort.Search(len(entries), func(i int) bool { return entries[i].Timestamp > e[index].TimeRange.Max })
-		if count > 0 && e[index].matchesStream(run.Key) {
+		if count > 0 && e[index].MatchesStream(run.Key) {
 			for i := range count {
 				entries[i].ExemptFromExpiry(e[index].ArrivalEnd)
 			}

@@ -14,25 +14,33 @@ import (
 
 // CompileDeletions returns the exclusions of the entries that deletions select.
 func CompileDeletions(deletions model.Deletions) (exclusions block.Exclusions, err error) {
-	// Each rule of a stream retention repeats the selectors of the preceding ones.
 	selectors := map[string]model.Selector{}
 	for _, deletion := range deletions {
-		exclusion, err := compileExclusion(deletion.Query)
+		exclusion, err := compileDeletion(deletion, selectors)
 		if err != nil {
-			return nil, classifyError(err)
+			return nil, err
 		}
-		for _, text := range deletion.ExemptSelectors {
-			if selectors[text] == nil {
-				if selectors[text], err = ParseSelector(text); err != nil {
-					return nil, err
-				}
-			}
-			exclusion.ExemptSelectors = append(exclusion.ExemptSelectors, selectors[text])
-		}
-		exclusion.TimeRange, exclusion.ArrivalEnd = deletion.TimeRange, deletion.ArrivalEnd
 		exclusions = append(exclusions, exclusion)
 	}
 	return exclusions, nil
+}
+
+// compileDeletion caches the exempt selectors in selectors, since each rule of a stream retention repeats those of the preceding ones.
+func compileDeletion(deletion model.Deletion, selectors map[string]model.Selector) (block.Exclusion, error) {
+	exclusion, err := compileExclusion(deletion.Query)
+	if err != nil {
+		return block.Exclusion{}, classifyError(err)
+	}
+	for _, text := range deletion.ExemptSelectors {
+		if selectors[text] == nil {
+			if selectors[text], err = ParseSelector(text); err != nil {
+				return block.Exclusion{}, err
+			}
+		}
+		exclusion.ExemptSelectors = append(exclusion.ExemptSelectors, selectors[text])
+	}
+	exclusion.TimeRange, exclusion.ArrivalEnd = deletion.TimeRange, deletion.ArrivalEnd
+	return exclusion, nil
 }
 
 func compileExclusion(text string) (block.Exclusion, error) {
@@ -51,13 +59,14 @@ func compileExclusion(text string) (block.Exclusion, error) {
 	return pipeline.CompileExclusion(log)
 }
 
-// NewDeletionMatcher returns a function that reports whether the delete requests in deletions select an entry, or nil if there are
-// none. The function compiles only the requests that it needs, belongs to one goroutine, and returns the errors of yield.
+// NewDeletionMatcher returns a function that reports whether deletions, which have no ArrivalEnd, select an entry, or nil if there are
+// none. The function compiles only the deletions that it needs, belongs to one goroutine, and returns the errors of yield.
 func NewDeletionMatcher(deletions model.Deletions, yield func() error) func(key model.StreamKey, timestamp int64, line []byte) (bool, error) {
 	if len(deletions) == 0 {
 		return nil
 	}
 	timeRange, compiled, checkpoints := deletions.GetTimeRange(), map[int]block.Exclusion{}, checkpoint.NewCounter(yield)
+	selectors := map[string]model.Selector{}
 	return func(key model.StreamKey, timestamp int64, line []byte) (isSelected bool, err error) {
 		if !timeRange.Contains(timestamp) {
 			return false, nil
@@ -68,14 +77,14 @@ func NewDeletionMatcher(deletions model.Deletions, yield func() error) func(key 
 			}
 			exclusion, isCompiled := compiled[index]
 			if !isCompiled {
-				exclusion, err = compileExclusion(deletions[index].Query)
+				exclusion, err = compileDeletion(deletions[index], selectors)
 				if err := cmp.Or(err, yield()); err != nil {
 					return false, err
 				}
 				compiled[index] = exclusion
 			}
-			isSelected = exclusion.Selector.Matches(key) && (exclusion.MatchLine == nil || exclusion.MatchLine(line, checkpoints))
-			err = checkpoints.AddWork(len(key) * len(deletions[index].Query))
+			isSelected = exclusion.MatchesStream(key) && (exclusion.MatchLine == nil || exclusion.MatchLine(line, checkpoints))
+			err = checkpoints.AddWork(len(key) * len(deletions[index].Query) * (1 + len(exclusion.ExemptSelectors)))
 		}
 		return isSelected, err
 	}

@@ -20,6 +20,7 @@ const (
 	NotFound             Code = http.StatusNotFound
 	Conflict             Code = http.StatusConflict
 	PreconditionFailed   Code = http.StatusPreconditionFailed
+	PreconditionRequired Code = http.StatusPreconditionRequired
 	TooLarge             Code = http.StatusRequestEntityTooLarge
 	UnsupportedMediaType Code = http.StatusUnsupportedMediaType
 	RateLimited          Code = http.StatusTooManyRequests

@@ -36,10 +36,16 @@ func (c *change) setsRetention() bool {
 	return false
 }
 
-// isNewTenant reports whether no setting of tenant could hide its lines from Cluster.HasData.
-func (c *registryContent) isNewTenant(tenant string) bool {
+// mayHideLines reports whether a setting of tenant could hide its lines from Cluster.HasData.
+func (c *registryContent) mayHideLines(tenant string) bool {
 	_, hasLifecycle := c.pages[getPageIndex(tenant)].Lifecycles[tenant]
-	return !hasLifecycle && c.getOverrides(tenant) == Overrides{}
+	overrides := c.getOverrides(tenant)
+	return hasLifecycle || overrides.Retention != 0 || overrides.StreamRetention != StreamRetention{}
+}
+
+// isNewTenant reports whether tenant has neither a lifecycle nor an override.
+func (c *registryContent) isNewTenant(tenant string) bool {
+	return !c.mayHideLines(tenant) && c.getOverrides(tenant) == Overrides{}
 }
 
 // applyChange is idempotent. After an error, t is unchanged.

@@ -24,6 +24,8 @@ const maxRecordedChanges = 128
 const (
 	stateSetting        = "state"
 	cancellationSetting = "delete_request_cancellation"
+	// repetitionSettingPrefix precedes the ID of a delete request.
+	repetitionSettingPrefix = "delete_request_repetition_"
 )
 
 type baseVersionKey struct{}

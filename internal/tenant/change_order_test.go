@@ -90,6 +90,7 @@ func TestLateChangeOfAnyKindCannotUndoALaterOne(t *testing.T) {
 		"delete after resume":   {deleteTenant, resumeTenant},
 		"authentication mode":   {setAuthMode(AuthHeader), setAuthMode(AuthToken)},
 		"delete request cancel": {addRequest, addRequest, cancelRequest},
+		"cancel after repeat":   {cancelRequest, addRequest, addRequest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			committer, store = newTestCommitter(t, buckettest.NewMemory())

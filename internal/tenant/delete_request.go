@@ -71,6 +71,19 @@ func (l Lifecycle) ListIrrevocableDeletions() model.Deletions {
 	return l.listDeletions(func(request DeleteRequest) bool { return request.IsIrrevocable })
 }
 
+// isFinal reports whether the removal of r has begun, or may begin at now.
+func (r DeleteRequest) isFinal(now time.Time) bool {
+	return r.IsIrrevocable || now.After(r.CancelableUntil)
+}
+
+// GetRejectingDeletions returns, as last read, the deletions whose entries a push at now must reject, because they may be removed
+// at any time: the delete requests past their cancel period, and the stream retentions.
+func (r *Registry) GetRejectingDeletions(tenant string, now time.Time) model.Deletions {
+	content := r.content.Load()
+	deletions := content.getLifecycle(tenant).listDeletions(func(request DeleteRequest) bool { return request.isFinal(now) })
+	return append(deletions, content.getRetentionPolicy(tenant).ListDeletions(now)...)
+}
+
 // findRequest returns the index of the request id, or -1.
 func (l Lifecycle) findRequest(id string) int {
 	return slices.IndexFunc(l.DeleteRequests, func(request DeleteRequest) bool { return request.ID == id })
@@ -86,26 +99,49 @@ func (r *Registry) GetDeletions(tenant string, getTime func() time.Time) model.D
 	return append(deletions, content.getExpiredEntries(tenant).Deletions...)
 }
 
-// AddDeleteRequest stores deletion, which must compile, and returns the ID of its request. If an equal one is not processed
-// yet, it returns the ID of that.
+// isOpenEnded reports whether the range of r ends at the time of the request or of a repetition, as without the parameter end.
+func (r DeleteRequest) isOpenEnded() bool { return r.End >= r.Created.UnixNano() }
+
+// isRepeatedBy reports whether later is the same request as r. Each repetition of an open-ended request has a later end, and
+// restarts the cancel period. Only those within the first cancel period count, so that they cannot prevent the removal.
+func (r DeleteRequest) isRepeatedBy(later DeleteRequest) bool {
+	if r.IsProcessed || r.Query != later.Query || r.Start != later.Start {
+		return false
+	}
+	cancelPeriod := later.CancelableUntil.Sub(later.Created)
+	return r.End == later.End || r.isOpenEnded() && later.isOpenEnded() && !r.isFinal(later.Created) && later.Created.Sub(r.Created) <= cancelPeriod
+}
+
+// AddDeleteRequest stores deletion, which must compile, and returns the ID of its request. If it repeats a request, it returns
+// the ID of that, and extends its range to the end of deletion.
 func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion model.Deletion, now time.Time) (id string, err error) {
 	if !utf8.ValidString(deletion.Query) { // JSON would change what it selects.
 		return "", status.Errorf(status.InvalidArgument, "the query is not valid UTF-8")
 	}
 	request := newDeleteRequest(deletion, now, cmp.Or(time.Duration(s.GetEffectiveValues(tenant).DeleteCancelPeriod), defaultCancelPeriod))
 	err = s.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
-		for _, other := range current.DeleteRequests {
-			if other.ID == request.ID || !other.IsProcessed && other.Query == request.Query && other.Start == request.Start && other.End == request.End {
-				id = other.ID
+		if id = request.ID; current.findRequest(id) >= 0 {
+			return nil
+		}
+		next := Lifecycle{current.State, slices.Clone(current.DeleteRequests)}
+		if index := slices.IndexFunc(next.DeleteRequests, func(other DeleteRequest) bool { return other.isRepeatedBy(request) }); index < 0 {
+			next.DeleteRequests = append(next.DeleteRequests, request)
+			if err := t.checkNewRequests(tenant, next); err != nil {
+				return err
+			}
+		} else {
+			repeated := &next.DeleteRequests[index]
+			id = repeated.ID
+			if t.recordChange(tenant, repetitionSettingPrefix+id); request.End <= repeated.End {
 				return nil
 			}
+			repeated.End = request.End
+			if request.CancelableUntil.After(repeated.CancelableUntil) {
+				repeated.CancelableUntil = request.CancelableUntil
+			}
 		}
-		id, current.DeleteRequests = request.ID, append(slices.Clone(current.DeleteRequests), request)
-		if err := t.checkNewRequests(tenant, current); err != nil {
-			return err
-		}
-		t.setLifecycle(tenant, current)
-		return t.checkUnchangedSince(getBaseVersion(ctx), tenant, cancellationSetting)
+		t.setLifecycle(tenant, next)
+		return cmp.Or(t.checkActive(tenant), t.checkUnchangedSince(getBaseVersion(ctx), tenant, cancellationSetting))
 	})
 	return id, err
 }
@@ -135,7 +171,7 @@ func (c *registryContent) checkNewRequests(tenant string, next Lifecycle) error 
 	if size > guaranteedRequestBytes && pageBytes > maxPageRequestBytes {
 		return status.Errorf(status.RateLimited, "the cluster's settings have no room for another delete request until older ones expire")
 	}
-	return c.checkActive(tenant)
+	return nil
 }
 
 // CancelDeleteRequest removes the request id. After its cancel period, that needs isForced; once its removal has begun, it fails.
@@ -155,6 +191,9 @@ func (r *Registry) CancelDeleteRequest(ctx context.Context, tenant, id string, n
 		case !isForced && now.After(requests[index].CancelableUntil):
 			return status.Errorf(status.InvalidArgument, "the cancel period of request %s ended at %s; force=true cancels it until its removal begins",
 				id, requests[index].CancelableUntil.Format(time.RFC3339))
+		}
+		if err := t.checkUnchangedSince(getBaseVersion(ctx), tenant, repetitionSettingPrefix+id); err != nil {
+			return err
 		}
 		mayHaveApplied = true
 		t.recordChange(tenant, cancellationSetting)

@@ -167,9 +167,9 @@ func (s *Store) ReadRemovableDeletions(ctx context.Context, tenant string, now t
 func (r *Registry) RemoveExpiredRequests(ctx context.Context, tenant string, now time.Time) error {
 	removeExpired := func(content *registryContent) (_ Lifecycle, hasExpired bool) {
 		current, lifetime := content.getLifecycle(tenant), content.getRetentionPolicy(tenant).getLongestPeriod()+requestGracePeriod
-		// A time range ends at about the creation or earlier, and the status of a request for old lines stays visible.
+		// The status of a request for old lines stays visible.
 		requests := slices.DeleteFunc(slices.Clone(current.DeleteRequests), func(request DeleteRequest) bool {
-			return current.State != StateDeleted && request.IsProcessed && now.Sub(request.Created) > lifetime
+			return current.State != StateDeleted && request.IsProcessed && min(now.Sub(request.Created), now.Sub(time.Unix(0, request.End))) > lifetime
 		})
 		return Lifecycle{current.State, requests}, len(requests) < len(current.DeleteRequests)
 	}

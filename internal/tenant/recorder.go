@@ -197,6 +197,7 @@ func (s *Store) runOwnerJobs(ctx context.Context, cluster Cluster, unrecorded re
 func (s *Store) recordNewTenants(ctx context.Context, cluster Cluster, configured retentionTable) error {
 	tenants := slices.Collect(maps.Keys(configured))
 	hasData, failures := make([]bool, len(tenants)), make([]error, len(tenants))
+	searchedVersion := s.GetVersion()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRequests)
 	for index, tenant := range tenants {
@@ -212,10 +213,13 @@ func (s *Store) recordNewTenants(ctx context.Context, cluster Cluster, configure
 			if failures[index] != nil || recorded[tenant] != 0 {
 				continue
 			}
+			// The next call searches again if the settings that hide lines may have changed during this search.
+			if t.checkUnchangedSince(searchedVersion, tenant, cancellationSetting, "retention", "retention_stream") != nil {
+				continue
+			}
 			edited := t.editPage(retentionPageIndex)
 			retention := max(configured[tenant], edited.ProposedRetentions[tenant].Retention)
-			// A search does not find the lines that an override hides.
-			if hasData[index] || t.getOverrides(tenant).Retention != 0 {
+			if hasData[index] || t.mayHideLines(tenant) {
 				retention = max(retention, recorded.get(tenant))
 			}
 			edited.Retentions[tenant] = retention

@@ -90,6 +90,48 @@ func TestFileSetsTheRetentionOnlyOfATenantWithoutData(t *testing.T) {
 	})
 }
 
+// hookedCluster has no visible data, and calls beforeResult in HasData.
+type hookedCluster struct {
+	fakeCluster
+	beforeResult func()
+}
+
+func (c *hookedCluster) HasData(context.Context, string) (bool, error) {
+	c.beforeResult()
+	return false, nil
+}
+
+func TestFileDoesNotShortenTheRetentionOfHiddenLines(t *testing.T) {
+	var streamRetention StreamRetention
+	requireNoError(t, streamRetention.setRules([]retentionRule{{Selector: `{a="1"}`, Period: minStreamPeriod}}))
+	for name, testCase := range map[string]struct {
+		overrides              Overrides
+		hasRequest, isCanceled bool
+		expected               string
+	}{
+		"delete request":            {hasRequest: true, expected: "30d"},
+		"canceled during the query": {hasRequest: true, isCanceled: true, expected: "30d"},
+		"stream retention":          {overrides: Overrides{StreamRetention: streamRetention}, expected: "30d"},
+		"unrelated override":        {overrides: Overrides{MaxLineBytes: 7}, expected: "1w"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newTestStore(t, buckettest.NewMemory(), "")
+			requireNoError(t, store.Start(t.Context(), AuthToken))
+			requireNoError(t, store.UpdateOverrides(t.Context(), "new", true, func(Overrides) (Overrides, error) { return testCase.overrides, nil }))
+			var id string
+			if testCase.hasRequest {
+				id = addRequest(t, store, "new", `{a="1"}`)
+			}
+			requireNoError(t, store.recordNewTenants(t.Context(), &hookedCluster{beforeResult: func() {
+				if testCase.isCanceled {
+					requireNoError(t, store.CancelDeleteRequest(t.Context(), "new", id, requestTime, false))
+				}
+			}}, retentionTable{"new": 7 * day}))
+			checkEqual(t, testCase.expected, store.content.Load().getRetention("new").String())
+		})
+	}
+}
+
 func TestNothingExpiresAfterAnUpgradeUntilEveryNodeHasStarted(t *testing.T) {
 	for name, objects := range map[string]*buckettest.Memory{"with settings": loadGoldenBucket(t, "v1"), "without": buckettest.NewMemory()} {
 		t.Run(name, func(t *testing.T) {

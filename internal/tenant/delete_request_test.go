@@ -1,0 +1,48 @@
+package tenant
+
+import (
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/model"
+)
+
+// addOpenEndedRequest adds a request whose end is its own time, which is delay after requestTime.
+func addOpenEndedRequest(t *testing.T, store *Store, delay time.Duration) string {
+	t.Helper()
+	now := requestTime.Add(delay)
+	id, err := store.AddDeleteRequest(t.Context(), "acme", model.Deletion{Query: `{a="1"}`, TimeRange: model.TimeRange{Max: now.UnixNano()}}, now)
+	requireNoError(t, err)
+	return id
+}
+
+func TestRepeatedRequestWithoutEndIsOneRequest(t *testing.T) {
+	store := newTestStore(t, buckettest.NewMemory(), "")
+	id := addOpenEndedRequest(t, store, 0)
+	// The second repetition is accepted by a node whose clock is behind.
+	for _, delay := range []time.Duration{time.Hour, -time.Second} {
+		checkEqual(t, id, addOpenEndedRequest(t, store, delay))
+		checkEqual(t, requestTime.Add(time.Hour).UnixNano(), store.GetDeletions("acme", getRequestTime).GetTimeRange().Max)
+	}
+	checkEqual(t, 0, len(startErasure(t, store, defaultCancelPeriod+time.Hour).Tenants))
+	requireNoError(t, store.CancelDeleteRequest(t.Context(), "acme", id, requestTime.Add(defaultCancelPeriod+time.Hour), false))
+	checkEqual(t, 0, len(store.GetDeletions("acme", getRequestTime)))
+}
+
+func TestRepetitionsDelayTheRemovalByAtMostOneCancelPeriod(t *testing.T) {
+	store := newTestStore(t, buckettest.NewMemory(), "")
+	requireNoError(t, setAcmeRetention(store, 30*24*time.Hour))
+	id := addOpenEndedRequest(t, store, 0)
+	checkEqual(t, id, addOpenEndedRequest(t, store, defaultCancelPeriod))
+	laterID := addOpenEndedRequest(t, store, defaultCancelPeriod+time.Hour)
+	checkEqual(t, false, laterID == id)
+	checkEqual(t, laterID, addOpenEndedRequest(t, store, defaultCancelPeriod+2*time.Hour))
+	started := startErasure(t, store, 2*defaultCancelPeriod+time.Second)
+	checkEqual(t, requestTime.Add(defaultCancelPeriod).UnixNano(), started.Tenants["acme"].ListIrrevocableDeletions().GetTimeRange().Max)
+
+	// The request outlasts the retention of the entries that its repetition has added.
+	requireNoError(t, store.FinishErasure(t.Context(), started))
+	requireNoError(t, store.RemoveExpiredRequests(t.Context(), "acme", requestTime.AddDate(0, 0, 32)))
+	checkEqual(t, id, store.GetLifecycle("acme").DeleteRequests[0].ID)
+}
