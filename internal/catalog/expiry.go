@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"path"
 	"slices"
@@ -20,7 +19,7 @@ import (
 // tenant/expired.go has the protocol. A root that has lost its record, or never had one, holds a model.NewUnknownExpiry instead.
 
 const (
-	// unknownEndMargin covers the tolerance of the corrected clocks, and modification times in whole seconds.
+	// unknownEndMargin covers the tolerance of the corrected clocks.
 	unknownEndMargin = time.Second
 	// maxParallelExpiryReads bounds the manifests that ReadExpiries works on at once.
 	maxParallelExpiryReads = 64
@@ -67,46 +66,38 @@ func (r *root) boundUnknownExpiry(end int64) {
 	}
 }
 
-// listCommitEnds maps each tenant that has a root or a version marker to the getUnknownEnd of their last modification.
-func (s *Store) listCommitEnds(ctx context.Context) (map[string]int64, error) {
-	ends := map[string]int64{}
+// listAllTenants returns the tenants that have a root, a version marker or an object.
+func (s *Store) listAllTenants(ctx context.Context) (tenants []string, _ error) {
 	for _, prefix := range []string{manifestPrefix, markerPrefix + manifestPrefix} {
 		if err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
 			if tenant, isRoot := ParseManifestKey(strings.TrimPrefix(info.Key, markerPrefix)); isRoot {
-				ends[tenant] = max(ends[tenant], getUnknownEnd(info.Modified))
+				tenants = append(tenants, tenant)
 			}
 			return nil
 		}); err != nil {
 			return nil, err
 		}
 	}
-	return ends, nil
+	others, err := s.ListTenantsWithoutDocuments(bucket.WithSparseListing(ctx, path.Clean(tenantPrefix)))
+	return append(tenants, others...), err
 }
 
 // ReadExpiries is a tenant.ExpiryReader. It gives each root a new version first, so a commit in flight has either applied, or
 // evaluates its Change.CheckPrecondition again.
 func (s *Store) ReadExpiries(ctx context.Context, namedTenants []string, isSelected func(tenant string) bool) (map[string][]model.Expiry, error) {
-	commitEnds, err := s.listCommitEnds(ctx)
-	if err != nil {
-		return nil, err
-	}
 	if namedTenants == nil {
-		if namedTenants, err = s.ListTenantsWithoutDocuments(bucket.WithSparseListing(ctx, path.Clean(tenantPrefix))); err != nil {
+		var err error
+		if namedTenants, err = s.listAllTenants(ctx); err != nil {
 			return nil, err
 		}
 	}
-	for _, tenant := range namedTenants {
-		if _, isListed := commitEnds[tenant]; !isListed {
-			commitEnds[tenant] = model.UnboundedEnd
-		}
-	}
-	tenants := slices.DeleteFunc(slices.Sorted(maps.Keys(commitEnds)), func(tenant string) bool { return !isSelected(tenant) })
+	tenants := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(namedTenants))), func(tenant string) bool { return !isSelected(tenant) })
 	expiries := make([][]model.Expiry, len(tenants))
 	if err := s.environment.RunUntilError(ctx, len(tenants), maxParallelExpiryReads, func(ctx context.Context, index int) (err error) {
 		tenant := tenants[index]
-		expiries[index], err = s.readFinalExpiries(ctx, tenant, commitEnds[tenant])
+		expiries[index], err = s.readFinalExpiries(ctx, tenant)
 		if IsDamage(err) || errors.Is(err, envelope.ErrUnsupportedVersion) {
-			expiries[index] = []model.Expiry{model.NewUnknownExpiry(commitEnds[tenant])}
+			expiries[index] = []model.Expiry{model.NewUnknownExpiry(model.UnboundedEnd)}
 		} else if err != nil {
 			return fmt.Errorf("read the expiries of tenant %q: %w", tenant, err)
 		}
@@ -123,12 +114,11 @@ func (s *Store) ReadExpiries(ctx context.Context, namedTenants []string, isSelec
 	return byTenant, nil
 }
 
-func (s *Store) readFinalExpiries(ctx context.Context, tenant string, commitEnd int64) ([]model.Expiry, error) {
+func (s *Store) readFinalExpiries(ctx context.Context, tenant string) ([]model.Expiry, error) {
 	manifest, err := s.ReadManifest(ctx, tenant)
 	if err != nil || manifest.Version() == 0 {
 		return nil, err
 	}
-	manifest.snapshot.Value.boundUnknownExpiry(commitEnd)
 	if manifest, err = manifest.advanceVersion(ctx); err != nil {
 		return nil, err
 	}

@@ -27,8 +27,8 @@ func TestUnknownExpiryOfAnEarlierRootEndsAtItsConversion(t *testing.T) {
 		}
 		expected := map[string][]model.Expiry{testTenant: {model.NewUnknownExpiry(now.Add(time.Second).UnixMicro())}}
 		for range 2 {
+			actual, err := store.ReadExpiries(t.Context(), []string{"new", testTenant}, func(string) bool { return true })
 			now = now.Add(time.Hour)
-			actual, err := store.ReadExpiries(t.Context(), []string{"new"}, func(string) bool { return true })
 			if err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("with hasCommit %t, the expiries are %v with the error %v; expected %v", hasCommit, actual, err, expected)
 			}

@@ -36,6 +36,18 @@ func (n *node) loadSettings(ctx context.Context, s *services) error {
 
 // recordSettings must follow the registration, so that a start that is refused changes no setting.
 func (n *node) recordSettings(ctx context.Context, s *services) error {
+	s.tenants.StoredEntries = tenant.StoredEntries{
+		Publish: func(ctx context.Context) error {
+			if n.runningServices.Load() != s {
+				return tenant.ErrNotStarted
+			}
+			return s.PublishCluster(ctx)
+		},
+		// s.compactor exists once Publish has succeeded.
+		FindHarmlessCutoff: func(ctx context.Context, tenantID string, deletion model.Deletion) (int64, error) {
+			return s.compactor.FindHarmlessCutoff(ctx, tenantID, deletion)
+		},
+	}
 	err := n.retryStartStep(ctx, "record the retentions", func(ctx context.Context) error { return s.tenants.Start(ctx, n.access.Mode) })
 	if err == nil && n.access.Mode == tenant.AuthToken && s.tenants.GetAuthMode() == tenant.AuthHeader {
 		s.logger.Warn("this node requires tokens, but the cluster admits nodes with --auth=header; 'ringlog admin auth set token' ends that")

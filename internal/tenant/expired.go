@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -20,7 +19,7 @@ import (
 // a last arrival that the deletion spares (block.Exclusions.ExemptEntries). Any ArrivalEnd is therefore safe.
 //
 // The cutoffs are in the manifests, so the change takes three steps: commit root.ExpiryHold, under which no expiry commits; read
-// the manifests; and commit the change, if that hold is still in place.
+// the manifests, and check their cutoffs (expiry_check.go); and commit the change, if that hold is still in place.
 
 const (
 	// expiryHoldTimeout is the time after which a hold counts as abandoned. Removing one early only makes its change start again.
@@ -41,7 +40,7 @@ type expiredEntries struct {
 	// MinVersion is the least model.Expiry.SettingsVersion that may still become a deletion. A longer retention has followed each
 	// earlier expiry, so its range may have unexpired entries.
 	MinVersion uint64 `json:"min_version"`
-	// UnknownEnd is the end of the last unknown expiry that has become deletions.
+	// UnknownEnd is the end of the last unknown expiry that a longer retention has followed.
 	UnknownEnd int64 `json:"unknown_end,omitzero,string"`
 	// Shortening is the last one since the retention was lengthened.
 	Shortening shortening `json:"shortening,omitzero"`
@@ -91,8 +90,8 @@ type expiryReading struct {
 	hold     pendingFence
 	tenants  tenantSet
 	expiries map[string][]model.Expiry
-	// confirmedTime follows the reading. It is zero if no expiry is unknown.
-	confirmedTime time.Time
+	// deletions is the result of checkExpiries.
+	deletions map[string]model.Deletions
 }
 
 // prepareLengthening completes t, which lengthens the retentions of tenants. If that needs a reading other than finished, which
@@ -109,11 +108,8 @@ func (r *Registry) prepareLengthening(t *transaction, tenants tenantSet, finishe
 		return &expiryReading{hold: hold, tenants: tenants}
 	default:
 		next.ExpiryHold = pendingFence{}
-		// If this is newer than the base of t, the commit fails.
-		previous := r.content.Load()
 		for tenant, expiries := range finished.expiries {
-			now := r.getTime()
-			t.addExpiryDeletions(tenant, slices.Concat(expiries, previous.assumeExpiries(tenant, expiries, finished.confirmedTime, now)), now)
+			t.addExpiryDeletions(tenant, expiries, finished.deletions[tenant], r.getTime())
 		}
 	}
 	t.root.Value.PendingFence = t.root.Value.PendingFence.addTenants(tenants, t.root.Version+1)
@@ -144,19 +140,13 @@ func (r *Registry) runReading(ctx context.Context, reading *expiryReading) (err 
 	if reading.expiries, err = r.readExpiries(ctx, namedTenants, reading.tenants.containsTenant); err != nil {
 		return err
 	}
-	for tenant, expiries := range reading.expiries {
-		if _, isFound := r.content.Load().getExpiredEntries(tenant).findNewUnknownEnd(expiries); isFound {
-			if reading.confirmedTime, err = r.confirmCurrentTime(ctx); err != nil {
-				return fmt.Errorf("the manifest of tenant %q has no record of its expiries, and %w: %w", tenant, errUnconfirmedTime, err)
-			}
-			break
-		}
-	}
-	return nil
+	reading.deletions, err = r.checkExpiries(ctx, reading.expiries)
+	return err
 }
 
-// addExpiryDeletions adds a deletion for each recorded expiry that has none. Those of stream retentions cover all arrivals until now.
-func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry, now time.Time) {
+// addExpiryDeletions adds each of deletions that belongs to a new one of expiries, and makes all of those old. The deletions of
+// stream retentions cover all arrivals until now.
+func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry, deletions model.Deletions, now time.Time) {
 	previous := t.getExpiredEntries(tenant)
 	next := expiredEntries{Deletions: slices.Clone(previous.Deletions), MinVersion: max(previous.MinVersion, t.root.Version+1)}
 	for _, expiry := range expiries {
@@ -166,12 +156,14 @@ func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry,
 		}
 		// A restored manifest may be newer than the settings.
 		next.MinVersion = max(next.MinVersion, expiry.SettingsVersion+1)
-		if expiry.SettingsVersion < max(previous.MinVersion, t.root.Value.MinExpiryVersion) {
+	}
+	newDeletions := t.listNewDeletions(tenant, expiries)
+	for _, added := range deletions {
+		if !slices.ContainsFunc(newDeletions, added.HasSameSelectors) {
 			continue
 		}
-		added := expiry.Deletion
 		if !added.HasSameSelectors(model.Deletion{Query: model.AllStreamsQuery}) {
-			// A stream retention refuses no push, so entries before its cutoff have arrived until now.
+			// A distributor of the previous release accepts the entries that a stream retention hides.
 			added.ArrivalEnd = max(added.ArrivalEnd, now.UnixMicro())
 		}
 		if count := len(next.Deletions); count > 0 {

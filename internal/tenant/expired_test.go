@@ -26,6 +26,7 @@ func newExpiryStore(t *testing.T) *expiryStore {
 	s := &expiryStore{Store: newTestStore(t, buckettest.NewMemory(), ""), interceptRead: func() error { return nil }}
 	s.getTime = func() time.Time { return time.UnixMicro(lengtheningTime) }
 	s.readConfirmedTime = func(context.Context) (time.Time, error) { return s.getTime(), nil }
+	s.StoredEntries = newEmptyStoredEntries()
 	s.readExpiries = func(_ context.Context, _ []string, isSelected func(string) bool) (map[string][]model.Expiry, error) {
 		checkEqual(t, []bool{true, false}, []bool{isSelected("acme"), isSelected("other")})
 		expiries := map[string][]model.Expiry{"acme": s.expiries}
@@ -34,6 +35,15 @@ func newExpiryStore(t *testing.T) *expiryStore {
 	requireNoError(t, s.Start(t.Context(), AuthToken))
 	requireNoError(t, setAcmeRetention(s.Store, time.Hour))
 	return s
+}
+
+func newEmptyStoredEntries() StoredEntries {
+	return StoredEntries{
+		Publish: func(context.Context) error { return nil },
+		FindHarmlessCutoff: func(_ context.Context, _ string, deletion model.Deletion) (int64, error) {
+			return deletion.TimeRange.Max, nil
+		},
+	}
 }
 
 func newExpiryDeletion(cutoff, arrivalEnd int64) model.Deletion {
@@ -71,6 +81,33 @@ func TestExpiryBecomesADeletionOnlyOnce(t *testing.T) {
 	stream.ArrivalEnd = lengtheningTime
 	s.lengthenAndCheck(t, last, stream)
 	checkEqual(t, []string{"acme"}, s.ListSweptTenants())
+}
+
+func TestDeletionOfAnExpirySelectsNoStoredEntry(t *testing.T) {
+	injected := errors.New("injected fault")
+	for name, testCase := range map[string]struct {
+		publicationErr, searchErr error
+		expected                  model.Deletions
+	}{
+		"stored":            {expected: model.Deletions{newExpiryDeletion(49, 1000)}},
+		"publication fails": {publicationErr: injected}, "search fails": {searchErr: injected},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, isPublished := newExpiryStore(t), false
+			s.StoredEntries.Publish = func(context.Context) error {
+				isPublished = true
+				return testCase.publicationErr
+			}
+			s.StoredEntries.FindHarmlessCutoff = func(context.Context, string, model.Deletion) (int64, error) {
+				checkEqual(t, true, isPublished)
+				return 49, testCase.searchErr
+			}
+			s.recordExpiry(newExpiryDeletion(100, 1000))
+			s.lengthenAndCheck(t, testCase.expected...)
+			s.StoredEntries = newEmptyStoredEntries()
+			s.lengthenAndCheck(t, testCase.expected...)
+		})
+	}
 }
 
 // Lines that were imported after a longer retention which missed the expiry are not exempt from it.

@@ -33,7 +33,7 @@ type Cluster interface {
 }
 
 // Start records mode, if the cluster has none yet, and the retentions of the file. A node calls it before it serves.
-// If a longer retention needs the confirmed time, which a starting node lacks, Run records it. The hold stops expiries meanwhile.
+// If a longer retention needs checkExpiries, which a starting node cannot run, Run records it. The hold stops expiries meanwhile.
 func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 	file := s.file.Load()
 	err := s.update(ctx, func(t *transaction) error {
@@ -44,7 +44,7 @@ func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 		}
 		return err
 	})
-	if errors.Is(err, errUnconfirmedTime) {
+	if errors.Is(err, ErrNotStarted) {
 		err = s.update(ctx, func(t *transaction) error {
 			t.root.Value.AuthMode = cmp.Or(t.root.Value.AuthMode, mode)
 			return nil
@@ -62,7 +62,7 @@ func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 // CheckRetentionsRecorded fails until Start or Run has recorded the retentions of a file.
 func (s *Store) CheckRetentionsRecorded() error {
 	if s.recordedFile.Load() == nil {
-		return fmt.Errorf("a longer retention of the configuration file is not recorded yet: %w", errUnconfirmedTime)
+		return errors.New("a longer retention of the configuration file is not recorded yet")
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,9 @@ type Registry struct {
 	// readExpiries and fenceExpiries may be nil.
 	readExpiries  ExpiryReader
 	fenceExpiries ExpiryFencer
+	// StoredEntries may be set on a Store before its Start. Without it, no expiry becomes a deletion.
+	StoredEntries StoredEntries
+	logger        *slog.Logger
 	// readConfirmedTime returns the zero time with an error.
 	readConfirmedTime func(context.Context) (time.Time, error)
 	// lengthenedVersion is the version of the last pendingFence that this Registry has tried to commit.

@@ -85,7 +85,6 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 // SetExpiryReader lets RepairSettings of a Registry without a Store keep expired entries hidden. It must precede all other calls.
 func (r *Registry) SetExpiryReader(readExpiries ExpiryReader) {
 	r.readExpiries, r.getTime = readExpiries, time.Now
-	r.readConfirmedTime = func(context.Context) (time.Time, error) { return time.Time{}, errors.New("this process is not a node") }
 }
 
 // holdExpiriesInRepair commits a hold if stored is the newest root: a node that has the damaged pages in memory still expires
@@ -101,7 +100,6 @@ func (r *Registry) holdExpiriesInRepair(ctx context.Context, stored document.Sna
 }
 
 // keepExpiriesInRepair adds the deletions of the recorded expiries to t, whose suspension lengthens every retention.
-// The pages of t may be outdated, so their retentions permit no assumed expiry.
 func (r *Registry) keepExpiriesInRepair(ctx context.Context, t *transaction, version uint64) error {
 	if r.readExpiries != nil {
 		byTenant, err := r.readExpiries(ctx, nil, func(string) bool { return true })
@@ -115,7 +113,7 @@ func (r *Registry) keepExpiriesInRepair(ctx context.Context, t *transaction, ver
 				return isUnknown
 			})
 			// A lost page may have had these deletions. The imports since then are exempt only from the recorded ArrivalEnd.
-			t.addExpiryDeletions(tenant, recorded, time.Time{})
+			t.addExpiryDeletions(tenant, recorded, t.listNewDeletions(tenant, recorded), time.Time{})
 		}
 	}
 	t.root.Value.MinExpiryVersion = version + 1

@@ -92,7 +92,7 @@ type refresh struct {
 func NewStore(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{Registry: NewRegistry(config.Bucket), config: config, refreshRequests: wait.NewSignal()}
-	s.fenceExpiries = config.FenceExpiries
+	s.fenceExpiries, s.logger = config.FenceExpiries, config.Logger
 	s.readExpiries, s.getTime, s.readConfirmedTime = config.ReadExpiries, config.GetTime, config.ReadConfirmedTime
 	s.reloadErrors = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "ringlog_settings_reload_errors_total",

@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,62 +13,21 @@ import (
 	"ringlog/internal/status"
 )
 
-var assumptionTime = time.Unix(1_800_000_000, 0)
-
-// newUnknownExpiryStore returns a store at assumptionTime whose manifest has an unknown expiry with end.
-func newUnknownExpiryStore(t *testing.T, end int64) *expiryStore {
-	s := newExpiryStore(t)
-	s.getTime = func() time.Time { return assumptionTime }
-	s.expiries = []model.Expiry{model.NewUnknownExpiry(end)}
-	return s
-}
-
-// newAssumedDeletion returns the deletion of the entries that are older than age at assumptionTime.
-func newAssumedDeletion(age time.Duration) model.Deletion {
-	return newExpiryDeletion(assumptionTime.Add(-age).UnixNano()-1, assumptionTime.Add(model.ExpiryArrivalMargin).UnixMicro())
-}
-
-func TestUnknownExpiryBecomesTheLargestPermittedDeletionOnce(t *testing.T) {
-	s := newUnknownExpiryStore(t, assumptionTime.Add(-time.Minute).UnixMicro())
-	s.lengthenAndCheck(t, newAssumedDeletion(time.Hour+time.Minute))
-	s.lengthenAndCheck(t, newAssumedDeletion(time.Hour+time.Minute))
-}
-
-func TestUnknownExpiryCoversEachStreamRetention(t *testing.T) {
-	s := newUnknownExpiryStore(t, model.UnboundedEnd)
-	unknown := s.expiries
-	s.expiries = nil
-	overrides := Overrides{Retention: Duration(48 * time.Hour)}
-	requireNoError(t, overrides.StreamRetention.setRules([]retentionRule{{Selector: `{app="a"}`, Period: minStreamPeriod}}))
-	requireNoError(t, s.UpdateOverrides(t.Context(), "acme", true, func(Overrides) (Overrides, error) { return overrides, nil }))
-	s.expiries = unknown
-	stream, whole := newAssumedDeletion(24*time.Hour), newAssumedDeletion(48*time.Hour)
-	stream.Query = `{app="a"}`
-	whole.ArrivalEnd++
-	s.lengthenAndCheck(t, stream, whole)
-}
-
-func TestShorteningAfterAnUnknownExpiryIsReversible(t *testing.T) {
-	for end, expectedAge := range map[int64]time.Duration{assumptionTime.UnixMicro(): time.Hour, assumptionTime.UnixMicro() + 1: time.Second} {
-		s := newUnknownExpiryStore(t, end)
-		requireNoError(t, setAcmeRetention(s.Store, time.Second))
-		s.lengthenAndCheck(t, newAssumedDeletion(expectedAge))
+func TestUnknownExpiryDeletesNothing(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	for _, end := range []int64{now.Add(-time.Minute).UnixMicro(), now.Add(time.Minute).UnixMicro(), model.UnboundedEnd} {
+		s := newExpiryStore(t)
+		s.getTime = func() time.Time { return now }
+		s.expiries = []model.Expiry{model.NewUnknownExpiry(end)}
+		for _, retention := range []time.Duration{time.Minute, time.Second} {
+			requireNoError(t, setAcmeRetention(s.Store, retention))
+		}
+		checkEqual(t, shortening{now.UnixMicro(), Duration(time.Minute)}, s.content.Load().getExpiredEntries("acme").Shortening)
+		s.lengthenAndCheck(t)
 	}
 }
 
-func TestUnknownExpiryNeedsTheConfirmedTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newUnknownExpiryStore(t, model.UnboundedEnd)
-		s.readConfirmedTime = func(context.Context) (time.Time, error) { return time.Time{}, errors.New("injected fault") }
-		requireError(t, setAcmeRetention(s.Store, 2*time.Hour), status.Unavailable, `tenant "acme" has no record`)
-		checkEqual(t, time.Hour, s.GetLimits("acme").Retention)
-		// The node's clock is an hour ahead, and the change waits for a second.
-		s.readConfirmedTime = func(context.Context) (time.Time, error) { return assumptionTime.Add(-time.Hour), nil }
-		s.lengthenAndCheck(t, newAssumedDeletion(2*time.Hour-time.Second))
-	})
-}
-
-func TestUpgradeWithALongerFileAssumesTheExpiryOnceTheNodeRuns(t *testing.T) {
+func TestLongerFileOfAStartingNodeIsRecordedOnceTheNodeRuns(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "config.yaml")
 	requireNoError(t, os.WriteFile(path, []byte("limits: {retention: 90d}"), 0o600))
 	synctest.Test(t, func(t *testing.T) {
@@ -83,18 +41,19 @@ func TestUpgradeWithALongerFileAssumesTheExpiryOnceTheNodeRuns(t *testing.T) {
 		requireNoError(t, err)
 
 		s := newTestStore(t, objects, path)
-		s.SetExpiryReader(newAcmeExpiryReader(model.NewUnknownExpiry(assumptionTime.UnixMicro())))
+		expected := newExpiryDeletion(100, 1000)
+		s.SetExpiryReader(newAcmeExpiryReader(model.Expiry{Deletion: expected, SettingsVersion: next.Version}))
+		s.StoredEntries.Publish = func(context.Context) error { return ErrNotStarted }
 		requireNoError(t, s.Start(t.Context(), AuthToken))
 		checkEqual(t, true, s.CheckRetentionsRecorded() != nil)
 		_, err = earlier.ReadRetention(t.Context(), "acme")
 		requireError(t, err, status.Unavailable, "unfinished")
-		s.getTime = func() time.Time { return assumptionTime }
-		s.readConfirmedTime = func(context.Context) (time.Time, error) { return assumptionTime, nil }
+		s.StoredEntries = newEmptyStoredEntries()
 		go func() { _ = s.Run(t.Context(), new(fakeCluster)) }()
 		synctest.Wait()
 		requireNoError(t, s.CheckRetentionsRecorded())
 		checkEqual(t, longRetention, s.GetLimits("acme").Retention)
-		checkEqual(t, model.Deletions{newAssumedDeletion(30 * 24 * time.Hour)}, s.GetExpiryDeletions("acme"))
+		checkEqual(t, model.Deletions{expected}, s.GetExpiryDeletions("acme"))
 	})
 }
 

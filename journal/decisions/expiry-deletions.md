@@ -1,5 +1,8 @@
 # A longer retention stores a deletion for each expiry
 
+Two parts lost lines and were changed later: the [assumed expiry](../bugs/deletion/assumed-expiry-deleted-lines.md), and the
+[deletion of stored lines before the cutoff](../bugs/deletion/cutoff-deleted-stored-lines.md).
+
 **Problem.** A replica that missed an expiry could publish a second copy of its lines, which a longer retention then returned. The
 [list of published records](published-records.md) closed some paths, and four tests showed others. Each fix by record ID misses a path, because
 a copy need not have the ID of the original. The rule had to be about entries.

@@ -73,6 +73,8 @@ type history struct {
 	isDeleted func(*entry) bool
 	// expiries is empty until the retention of expiringTenant is lengthened.
 	expiries block.Exclusions
+	// firstSparedTimestamp is where expiries ends because of stored entries, or math.MaxInt64.
+	firstSparedTimestamp int64
 }
 
 func (h *history) countEvent(name string) { h.eventCounts[name]++ }

@@ -3,6 +3,8 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -20,20 +22,38 @@ import (
 func (n *node) endRetention(previous time.Duration) error {
 	ctx, w := context.Background(), n.world
 	w.retention = 0
-	getChangeTime := func() time.Time { return epoch } // The previous retention has applied since the start.
+	firstSparedTimestamp := int64(math.MaxInt64)
 	store, err := tenant.NewStore(tenant.Config{
-		Bucket: buckettest.NewMemory(), ReadExpiries: n.catalog.ReadExpiries, GetTime: w.getTime,
-		ReadConfirmedTime: func(context.Context) (time.Time, error) { return getChangeTime(), nil },
+		Bucket: buckettest.NewMemory(), ReadExpiries: n.catalog.ReadExpiries, GetTime: w.getTime, Logger: slog.New(slog.DiscardHandler),
+		ReadConfirmedTime: func(context.Context) (time.Time, error) { return w.getTime(), nil },
 	})
-	for _, retention := range []time.Duration{previous, 2 * time.Hour} {
+	if err != nil {
+		return err
+	}
+	store.StoredEntries = tenant.StoredEntries{
+		Publish: func(context.Context) error { return nil },
+		FindHarmlessCutoff: func(_ context.Context, id string, deletion model.Deletion) (int64, error) {
+			cutoff, err := n.storage.FindHarmlessCutoff(ctx, id, deletion)
+			if err != nil {
+				cutoff = math.MinInt64
+			}
+			if cutoff < deletion.TimeRange.Max {
+				firstSparedTimestamp = cutoff + 1
+			}
+			return cutoff, err
+		},
+	}
+	for _, retention := range []time.Duration{2 * previous, previous, 2 * time.Hour} {
 		if err == nil {
 			err = store.UpdateOverrides(ctx, expiringTenant, true, func(tenant.Overrides) (tenant.Overrides, error) {
 				return tenant.Overrides{Retention: tenant.Duration(retention)}, nil
 			})
 		}
-		getChangeTime = w.getTime
 	}
 	if err == nil {
+		if w.firstSparedTimestamp = firstSparedTimestamp; firstSparedTimestamp < math.MaxInt64 {
+			w.countEvent(earlierCutoffEvent)
+		}
 		w.expiries, err = logql.CompileDeletions(store.GetDeletions(expiringTenant, w.getTime))
 	}
 	return err
@@ -77,15 +97,21 @@ func (w *world) addImportedEntry(original *entry) *entry {
 	return imported
 }
 
-const lengtheningEvent, hiddenCopyEvent = "a longer retention follows an expiry", "an expired entry is stored again, and hidden"
+const (
+	lengtheningEvent   = "a longer retention follows an expiry"
+	hiddenCopyEvent    = "an expired entry is stored again, and hidden"
+	earlierCutoffEvent = "the cutoff of an expiry may select a stored entry"
+)
 
 // startLengthening ends a short retention during the faults, and then imports old entries. The other checks show that none of those
-// is hidden. The result checks that no entry has returned that had left the manifest.
+// is hidden. The result checks that no entry is hidden that has stayed in the manifest. It also checks that none has returned
+// that had left it, unless the record of its expiry was lost, or its timestamp is among those of stored entries.
 func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 	shortRetention := f.drawDuration(time.Second, 5*time.Second)
 	f.retention = shortRetention
 	c, startTime := f.newClient(0), f.now+f.drawDuration(faultPeriod/2, faultPeriod*3/4)
 	var removed []*entry
+	var storedBefore map[int]bool
 	var cutoff int64
 	var earlierCount int
 	var isLengthened, wasDamaged bool
@@ -103,6 +129,9 @@ func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 			wasDamaged = true
 		} else {
 			removed = f.listRemovedEntries()
+			if lengthener == nil {
+				storedBefore = f.findEarlierEntries(nil)
+			}
 		}
 		if n := f.nodes[f.drawHost()]; n != nil && n.isServing && f.drawChance(0.2) {
 			n.startStorageJob(func() { _ = compactAll(n.storage) }) // Its errors are those of the injected faults.
@@ -116,10 +145,7 @@ func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 			f.startTask(n.process, func() {
 				if n.endRetention(shortRetention) == nil && !isLengthened {
 					isLengthened, earlierCount = true, len(f.entries)
-					// Without the record of a damaged manifest, all entries that have passed the retention may count as expired.
-					if wasDamaged || f.damagedDocuments[catalog.ManifestKey(expiringTenant)] {
-						cutoff = f.getTime().Add(-shortRetention).UnixNano()
-					}
+					wasDamaged = wasDamaged || f.damagedDocuments[catalog.ManifestKey(expiringTenant)]
 				}
 				lengthener = nil
 			})
@@ -131,10 +157,16 @@ func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 		}
 		stored, visible := f.findEarlierEntries(nil), f.findEarlierEntries(f.expiries)
 		for _, e := range removed {
-			if visible[e.index] && isLengthened {
+			delete(storedBefore, e.index)
+			if visible[e.index] && isLengthened && !wasDamaged && e.timestamp < f.firstSparedTimestamp {
 				f.fail("expired entry %d has returned", e.index)
 			} else if stored[e.index] && !visible[e.index] {
 				f.countEvent(hiddenCopyEvent)
+			}
+		}
+		for _, e := range f.entries {
+			if storedBefore[e.index] && stored[e.index] && !visible[e.index] && !wasDamaged {
+				f.fail("the longer retention hides the stored entry %d", e.index)
 			}
 		}
 	}
@@ -148,7 +180,7 @@ func TestRandomFaultsWithALongerRetention(t *testing.T) {
 		if w.violation != nil {
 			t.Errorf("seed %d: %v", *firstSeed+index, w.violation)
 		}
-		for _, name := range []string{lengtheningEvent, hiddenCopyEvent} {
+		for _, name := range []string{lengtheningEvent, hiddenCopyEvent, earlierCutoffEvent} {
 			eventCounts[name] += w.eventCounts[name]
 		}
 	}
