@@ -46,6 +46,9 @@ type Bucket interface {
 	PutIf(ctx context.Context, key string, data []byte, expected ETag) (ETag, error)
 	// List calls visit for each object under prefix, in key order, until visit returns an error. It omits the
 	// objects that other tools write for directories.
+	//
+	// A listing that spans directories proves presence, but not absence: SeaweedFS before 4.39 silently omits the
+	// directories that follow many empty ones. List the key's own directory, or use FindObject.
 	List(ctx context.Context, prefix string, visit func(ObjectInfo) error) error
 	// Delete removes an object. Deleting a missing object succeeds.
 	Delete(ctx context.Context, key string) error

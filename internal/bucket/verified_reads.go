@@ -88,7 +88,7 @@ func (v verifiedReads) readUntilVerified(ctx context.Context, operation Operatio
 	for range maxVerifiedReadAttempts {
 		isVerified, err := read()
 		if errors.Is(err, ErrNotFound) && ctx.Value(unverifiedAbsenceKey{}) != key {
-			isListed, listErr := v.isListed(ctx, key)
+			_, isListed, listErr := FindObject(ctx, v.Bucket, key)
 			if listErr != nil {
 				return listErr
 			}
@@ -103,16 +103,19 @@ func (v verifiedReads) readUntilVerified(ctx context.Context, operation Operatio
 	return operation.AnnotateError(key, failure)
 }
 
-// isListed needs only the first result, since key sorts before every other key that it is a prefix of.
-func (v verifiedReads) isListed(ctx context.Context, key string) (isListed bool, err error) {
-	err = v.List(ctx, key, func(info ObjectInfo) error {
-		isListed = info.Key == key
+// FindObject lists key alone, so its result also proves absence. It needs only the first object, since key sorts before every
+// other key that it is a prefix of.
+func FindObject(ctx context.Context, store Bucket, key string) (found ObjectInfo, isListed bool, err error) {
+	err = store.List(ctx, key, func(info ObjectInfo) error {
+		if isListed = info.Key == key; isListed {
+			found = info
+		}
 		return errIterationStopped
 	})
 	if errors.Is(err, errIterationStopped) {
 		err = nil
 	}
-	return isListed, err
+	return found, isListed, err
 }
 
 // responseHashes identifies the responses to one read.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"ringlog/internal/catalog"
@@ -44,6 +45,53 @@ func (s *services) Rebuild(ctx context.Context, key string) error {
 
 // FindDamagedObject implements api.Storage.
 func (s *services) FindDamagedObject(ctx context.Context, key string) (*repair.DamagedObject, error) {
+	object, err := s.inspectObject(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return object, s.confirmDamage(ctx, key)
+}
+
+// confirmDamage returns nil if another node finds key damaged, and none that was asked finds it intact. A cache on this node's path
+// to the bucket can repeat a corrupt response, so it asks the nodes of other zones first.
+func (s *services) confirmDamage(ctx context.Context, key string) error {
+	const maxConfirmations = 2
+	current := s.rings.Current()
+	if current == nil {
+		return ring.ErrNoRing
+	}
+	var otherZones, ownZone []model.NodeID
+	own, _ := current.GetNode(s.identity.ID)
+	for _, member := range current.Nodes {
+		switch {
+		case member.ID == s.identity.ID || !s.IsReachable(member.ID):
+		case member.Zone == own.Zone:
+			ownZone = append(ownZone, member.ID)
+		default:
+			otherZones = append(otherZones, member.ID)
+		}
+	}
+	confirmationCount, lastError := 0, errors.New("no other node is reachable")
+	for _, node := range append(otherZones, ownZone...) {
+		_, err := callNode[struct{}](ctx, s, node, transport.MethodConfirmDamage, key)
+		if status.GetCode(err) == status.Conflict {
+			return status.Errorf(status.Conflict, "node %s reads damage where node %s does not, so check its path to the bucket: %w",
+				s.identity.ID, node, err)
+		}
+		if err != nil {
+			lastError = fmt.Errorf("node %s: %w", node, err)
+		} else if confirmationCount++; confirmationCount == maxConfirmations {
+			break
+		}
+	}
+	if confirmationCount == 0 {
+		return status.Errorf(status.Unavailable, "a second node must confirm the damage of object %s: %w", key, lastError)
+	}
+	return nil
+}
+
+// inspectObject is repair.FindDamagedObject on this node alone.
+func (s *services) inspectObject(ctx context.Context, key string) (*repair.DamagedObject, error) {
 	expected, err := s.listNotices(ctx)
 	if err != nil {
 		return nil, err

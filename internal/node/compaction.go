@@ -49,6 +49,10 @@ func (s *services) registerCompactorMethods(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodFindCandidates, s.compactor.FindCandidates)
 	transport.HandleTyped(server, transport.MethodRunMergePart, s.compactor.RunMergePart)
 	transport.HandleTyped(server, transport.MethodListOwnedTenants, s.compactor.ListTenantsOfOwner)
+	transport.HandleTyped(server, transport.MethodConfirmDamage, func(ctx context.Context, key string) (struct{}, error) {
+		_, err := s.inspectObject(ctx, key)
+		return struct{}{}, err
+	})
 }
 
 func (s *services) GetOwners(job string, count int) (ids []model.NodeID) {

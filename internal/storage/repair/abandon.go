@@ -27,8 +27,9 @@ type DamagedObject struct {
 	removeReference func(context.Context) error
 }
 
-// FindDamagedObject verifies the object key. It fails with status.NotFound if the object is not live, with
-// status.Conflict if it is intact, and with the bucket's error if that is unknown. expectedLevel0 is as in verify.Options.
+// FindDamagedObject verifies the object key by the reads of one node, which may be faulty. It fails with status.NotFound if the
+// object is not live, with status.Conflict if it is intact, and with the bucket's error if that is unknown.
+// expectedLevel0 is as in verify.Options.
 func FindDamagedObject(ctx context.Context, store *catalog.Store, key string, expectedLevel0 map[model.PartitionID]model.IDSet,
 ) (*DamagedObject, error) {
 	object := &DamagedObject{key: key, store: store}
@@ -89,7 +90,7 @@ func (o *DamagedObject) inspectLevel0(ctx context.Context, partition model.Parti
 		return err
 	}
 	hasNotice = hasNotice || missing.Contains(id)
-	o.Damage = o.verifyContent(ctx, nil)
+	o.Damage = o.verifyContent(ctx, o.key, nil)
 	// The ledger is read second, since an object that is published meanwhile may be deleted.
 	isPublished, err := o.store.IsPublished(ctx, partition, id)
 	if err != nil {
@@ -99,13 +100,13 @@ func (o *DamagedObject) inspectLevel0(ctx context.Context, partition model.Parti
 	if isPublished || !hasNotice && errors.Is(o.Damage, bucket.ErrNotFound) {
 		return o.newNotLiveError()
 	}
-	o.Content = fmt.Sprintf("the unpublished lines of every tenant in one flush of partition %d", partition)
+	o.Content = o.describeLevel0Lines(ctx, partition, id, "every tenant")
 	o.removeReference = func(ctx context.Context) error { return o.store.MarkPublished(ctx, partition, model.NewIDSet(id)) }
 	return nil
 }
 
 func (o *DamagedObject) inspectDeferred(ctx context.Context, tenant string, partition model.PartitionID, id model.ID) error {
-	if o.Damage = o.verifyContent(ctx, nil); errors.Is(o.Damage, bucket.ErrNotFound) {
+	if o.Damage = o.verifyContent(ctx, o.key, nil); errors.Is(o.Damage, bucket.ErrNotFound) {
 		missing, err := o.store.ListMissingSections(ctx, tenant)
 		if err != nil {
 			return err
@@ -114,7 +115,12 @@ func (o *DamagedObject) inspectDeferred(ctx context.Context, tenant string, part
 			return o.newNotLiveError()
 		}
 	}
-	o.Content = fmt.Sprintf("the lines of tenant %q in one flush", tenant)
+	// A deferral through a faulty path stores a corrupt copy of an intact object, which would be deleted after this one.
+	if source := catalog.Level0Key(partition, id); o.Damage != nil && o.verifyContent(ctx, source, nil) == nil {
+		return status.Errorf(status.Conflict, "object %s is intact and has the lines of %s, so that cannot be abandoned; "+
+			"'ringlog admin compact' copies them again", source, o.key)
+	}
+	o.Content = o.describeLevel0Lines(ctx, partition, id, fmt.Sprintf("tenant %q", tenant))
 	o.removeReference = func(ctx context.Context) error {
 		return o.store.CoverSections(ctx, tenant, catalog.Level0Set{partition: model.NewIDSet(id)})
 	}
@@ -131,7 +137,7 @@ func (o *DamagedObject) inspectTenantObject(ctx context.Context) error {
 		return err
 	}
 	// A rebuild lists every stored object, and fails on a corrupt one.
-	if o.Damage = o.verifyContent(ctx, nil); errors.Is(o.Damage, bucket.ErrNotFound) {
+	if o.Damage = o.verifyContent(ctx, o.key, nil); errors.Is(o.Damage, bucket.ErrNotFound) {
 		return err
 	}
 	o.Content = fmt.Sprintf("an unknown number of lines of tenant %q, whose manifest is damaged", tenant)
@@ -151,7 +157,7 @@ func (o *DamagedObject) inspectListedObject(ctx context.Context, tenant string) 
 		if listed.Key() != o.key {
 			continue
 		}
-		o.Damage = o.verifyContent(ctx, &listed)
+		o.Damage = o.verifyContent(ctx, o.key, &listed)
 		o.Content = fmt.Sprintf("%d lines of tenant %q from %s to %s", listed.Section.EntryCount, tenant,
 			formatTimestamp(listed.Section.TimeRange.Min), formatTimestamp(listed.Section.TimeRange.Max))
 		o.removeReference = func(ctx context.Context) error { return o.removeFromManifest(ctx, listed) }
@@ -176,20 +182,21 @@ func (o *DamagedObject) removeFromManifest(ctx context.Context, listed catalog.O
 	return err
 }
 
-// verifyContent decodes the whole object. listed is its entry in a manifest, or nil for a level-0 object.
-func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Object) error {
+// verifyContent decodes the whole object key. listed is its entry in a manifest, or nil for a level-0 object.
+func (o *DamagedObject) verifyContent(ctx context.Context, key string, listed *catalog.Object) error {
 	ctx = bucket.WithRepeatedReads(ctx)
-	size := int64(-1)
-	if err := o.store.Bucket().List(ctx, o.key, func(info bucket.ObjectInfo) error {
-		if info.Key == o.key {
-			size = info.Size
-		}
-		return nil
-	}); err != nil {
+	stored, err := findStoredObject(ctx, o.store, key)
+	if err != nil {
 		return err
 	}
-	if size < 0 {
-		return fmt.Errorf("object %s: %w", o.key, bucket.ErrNotFound)
+	return verify.CheckObject(ctx, o.store, stored, listed)
+}
+
+// findStoredObject returns bucket.ErrNotFound if key is missing.
+func findStoredObject(ctx context.Context, store *catalog.Store, key string) (bucket.ObjectInfo, error) {
+	stored, isStored, err := bucket.FindObject(ctx, store.Bucket(), key)
+	if err == nil && !isStored {
+		err = fmt.Errorf("object %s: %w", key, bucket.ErrNotFound)
 	}
-	return verify.CheckObject(ctx, o.store, bucket.ObjectInfo{Key: o.key, Size: size}, listed)
+	return stored, err
 }

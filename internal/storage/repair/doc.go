@@ -30,11 +30,11 @@
 //
 // ringlog admin rebuild writes a root with the entries of every data object of the tenant, and compacts those to remove
 // the duplicates. An object that no readable part of the manifest lists may await its deletion, so the root lists a
-// copy of it, with the new epoch in its key. If that copy is corrupt, restore it from the backup's object with the same
-// writer and sequence. Garbage collection deletes the copies of an interrupted rebuild after a day. Commits to an
-// intact root continue meanwhile, and are applied to the new one. A rebuilt ledger has the IDs of the stored one and of
-// its marker, which names again the missing objects for which reachable replicas have notices. If all three replicas
-// are ready, it also gets the objects of their last stops of which none holds a notice. A recovery of a partition
-// rebuilds a damaged ledger from an intact marker by itself. The new version and epoch are at least the Unix time in
-// microseconds.
+// copy of it, with the new epoch in its key. A corrupt source fails the rebuild until it is restored or abandoned. If
+// the copy becomes corrupt, restore it from the backup's object with the same writer and sequence. Garbage collection
+// deletes the copies of an interrupted rebuild after a day. Commits to an intact root continue meanwhile, and are
+// applied to the new one. A rebuilt ledger has the IDs of the stored one and of its marker, which names again the
+// missing objects for which reachable replicas have notices. If all three replicas are ready, it also gets the objects
+// of their last stops of which none holds a notice. A recovery of a partition rebuilds a damaged ledger from an intact
+// marker by itself. The new version and epoch are at least the Unix time in microseconds.
 package repair

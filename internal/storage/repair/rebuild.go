@@ -91,13 +91,17 @@ func (r *Repairer) describeObject(ctx context.Context, object *catalog.Object) e
 	return merge.DescribeBlocks(object, merge.NewBucketReader(ctx, r.store.Bucket(), key))
 }
 
-// copyObject copies the stored object to targetKey.
+// copyObject copies the stored object to targetKey, or returns block.ErrCorrupt. The source is deleted afterwards, so a copy of a
+// corrupt response would destroy an intact object.
 func (r *Repairer) copyObject(ctx context.Context, object *catalog.Object, targetKey string) error {
 	data, reservation, err := r.readWholeObject(ctx, object.Key(), object.Size)
 	if err != nil {
 		return err
 	}
 	defer reservation.Release()
+	if err := merge.VerifyChecksums(object, block.NewBytesReader(data, 0)); err != nil {
+		return err
+	}
 	return r.store.Bucket().Put(ctx, targetKey, data)
 }
 
