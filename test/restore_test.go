@@ -181,7 +181,9 @@ func TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused(t *testing.T) {
 		node.Kill()
 	}
 	moved := cluster.copyBucketObjects(t, bytes.Clone)
+	restoreIdentity := cluster.removeIdentity(t)
 	cluster.runAdmin(t, "rebind", "--force", "--confirm", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile).requireExit(0)
+	restoreIdentity()
 	setBucket := func(node *localcluster.Process, url string) { node.Argv = append(node.Argv, "--bucket", url) }
 	requireRefusal := func(node *localcluster.Process) {
 		t.Helper()
@@ -213,6 +215,16 @@ func TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused(t *testing.T) {
 	requireRefusal(cluster.Nodes[0])
 }
 
+// removeIdentity makes the cluster's bucket look lost to the rebind of a copy, until restore is called.
+func (c testCluster) removeIdentity(t *testing.T) (restore func()) {
+	const key = "cluster/id.json"
+	store := c.openBucket(t)
+	content, _, err := store.Get(t.Context(), key, "")
+	requireNoError(t, err)
+	requireNoError(t, store.Delete(t.Context(), key))
+	return func() { requireNoError(t, store.Put(t.Context(), key, content)) }
+}
+
 func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--publish-interval", "1s"}})
@@ -237,6 +249,7 @@ func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 		node.Argv = append(node.Argv, "--bucket", moved.URL)
 	}
 	rebindArguments := []string{"rebind", "--force", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile}
+	restoreIdentity := cluster.removeIdentity(t)
 	cluster.runAdmin(t, rebindArguments...).requireExit(1, "its completeness is unknown")
 	cluster.runAdmin(t, append(rebindArguments, "--confirm")...).requireExit(0)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
@@ -250,7 +263,9 @@ func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 	for _, key := range listKeys(t, copied, "") {
 		requireNoError(t, copied.Delete(t.Context(), key))
 	}
+	restoreIdentity()
 	cluster.copyBucketObjects(t, bytes.Clone)
+	cluster.removeIdentity(t)
 	cluster.runAdmin(t, append(rebindArguments, "--confirm")...).requireExit(0)
 	restartProcesses(t, cluster.Nodes...)
 	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))

@@ -50,7 +50,8 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 		Use:   "rebind --bucket URL [--confirm] [--force]",
 		Short: "Bind a stopped cluster to its bucket again",
 		Long: "Bind a cluster to the bucket at URL. Its data directories stay valid. Use it if the bucket's former URL\n" +
-			"is gone, if cluster/id.json is lost, or to abandon a move. To change buckets, use 'ringlog admin move'.\n" +
+			"is gone, if cluster/id.json is lost, or to abandon an unfinished move.\n" +
+			"To change buckets, use 'ringlog admin move'.\n" +
 			"Stop all nodes first: a node that starts afterwards cannot talk to one that started before.\n" +
 			"The command first watches the bucket for 15 s, and refuses one on which a node runs.",
 		Example: "  ringlog admin rebind --bucket 's3://logs?endpoint=https://new-name.example.com' --confirm",

@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/require"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
@@ -176,10 +177,12 @@ func TestReadingCommandsAcceptEndpointsThatCannotBeProbed(t *testing.T) {
 	})
 }
 
-func TestRebindOfACopyNeedsAConfirmation(t *testing.T) {
+func TestRebindOfACopyNeedsALostOriginalAndAConfirmation(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	m := newTestMove(t)
 	m.copyObjects("")
+	require.ErrorContains(t, m.target.runRebind(t, "--confirm"), "still answers")
+	m.former.server.Close()
 	require.ErrorContains(t, m.target.runRebind(t), "its completeness is unknown")
 	require.ErrorIs(t, m.target.loadIdentity(t), bucket.ErrUnsafe)
 	require.NoError(t, m.target.runRebind(t, "--confirm"))
@@ -236,6 +239,8 @@ func TestMoveUsesTheCredentialsOfEachBucket(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	m := newTestMove(t)
 	m.target = startBucket(t, filepath.Join(t.TempDir(), "credentials"))
+	_, err := ring.Write(t.Context(), m.former, ring.Stored{}, ringtest.NewRing(t, ringtest.NewNodes(3)))
+	require.NoError(t, err)
 	arguments := []string{"move", "--prepare", "--to", m.target.config.URL}
 	require.ErrorIs(t, m.former.runAdmin(t, io.Discard, arguments...), bucket.ErrRejected)
 	require.NoError(t, m.former.runAdmin(t, io.Discard, append(arguments, "--to-credentials-file", m.target.config.CredentialsFile)...))

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -122,6 +123,16 @@ func (c *Client) HasProbeAt(ctx context.Context, endpoint, probeName string) (bo
 		return false, err
 	}
 	return hasObject(ctx, other, probeKeyPrefix+probeName)
+}
+
+// OpenLocation returns a client of the bucket at location, with the credentials of c.
+func (c *Client) OpenLocation(location Location) (*Client, error) {
+	parsedURL, err := parseBucketURL(location.String())
+	if err != nil {
+		return nil, err
+	}
+	parsedURL.region = cmp.Or(getEndpointRegion(parsedURL.endpoints[0]), c.url.region)
+	return newClient(parsedURL, c.credentials, Config{Now: c.now})
 }
 
 func hasObject(ctx context.Context, store Bucket, key string) (bool, error) {

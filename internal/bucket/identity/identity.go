@@ -86,12 +86,18 @@ func ReadID(ctx context.Context, store bucket.Bucket) (string, error) {
 }
 
 // Rebind gives the bucket the cluster ID id and a new binding, to the location of store alone. Nodes
-// that start afterwards cannot talk to nodes that started before, or to those of another copy.
+// that start afterwards cannot talk to nodes that started before, or to those of another copy. It returns ErrMoveCommitted
+// after CommitMove.
 func Rebind(ctx context.Context, store *bucket.Client, id string) error {
 	if err := validateID(id); err != nil {
 		return err
 	}
-	return bindIdentity(ctx, store, id, storedID.checkUsable)
+	return bindIdentity(ctx, store, id, func(current storedID) error {
+		if err := current.checkUsable(); err != nil {
+			return err
+		}
+		return abandonMove(ctx, store, current)
+	})
 }
 
 // bindIdentity replaces the identity, unless checkCurrent refuses it.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,10 +14,14 @@ import (
 // errPrepared ends the identity.Restore of PrepareMove, and leaves it unfinished.
 var errPrepared = errors.New("the move is prepared")
 
+var errNoRingToMove = errors.New("the bucket has no ring, so a move could not stop nodes that are creating one; start the nodes until " +
+	"they are ready, or use 'ringlog admin backup' and 'ringlog admin restore'")
+
 // move is a backup whose snapshots go straight to the target of a restore.
 //
-// At most one of the two buckets accepts nodes at any time: the source is marked before the target is bound. Every step that
-// damage or a wrong URL can fail is first done before that mark, while the cluster can still start on the source.
+// At most one of the two buckets accepts nodes at any time: the source is marked before the target is bound, and
+// identity.CommitMove excludes a rebind that would lift the mark. Every step that damage or a wrong URL can fail is first done
+// before that mark, while the cluster can still start on the source.
 type move struct {
 	source, target *bucket.Client
 	targetLocation bucket.Location
@@ -71,7 +76,10 @@ func Move(ctx context.Context, source, target *bucket.Client, reporter *Reporter
 		if err != nil {
 			return err
 		}
-		return finishTarget(ctx, writer.store, clusterID, clusterVersion, entries, reporter)
+		if err := finishTarget(ctx, writer.store, clusterID, clusterVersion, entries, reporter); err != nil {
+			return err
+		}
+		return identity.CommitMove(ctx, source, m.cluster.Binding)
 	})
 }
 
@@ -90,8 +98,15 @@ func (m *move) runRestore(ctx context.Context, copyObjects func(writer *bucketWr
 	// The binding is part of the name, because the roots that an abandoned move has copied are outdated after the rebind.
 	sourceName := fmt.Sprintf("the move of cluster %s with binding %s", m.cluster.ID, m.cluster.Binding)
 	stored, err := identity.ReadStatus(ctx, m.target)
-	if err != nil || !stored.IsRestoring && stored.RestoreSource == sourceName {
-		return stored.ID, err
+	if err != nil {
+		return "", err
+	}
+	if !stored.IsRestoring && stored.RestoreSource == sourceName {
+		return stored.ID, checkNoNodeHasRun(ctx, m.target, stored)
+	}
+	// Only a new version of the ring fails the write of a paused controller, so nothing would fence the first one.
+	if current, err := ring.Read(ctx, m.source, ring.Stored{}); err != nil || current.Ring == nil {
+		return "", cmp.Or(err, errNoRingToMove)
 	}
 	checkUnused := func(bool) error { return checkEmpty(ctx, m.target) }
 	return identity.Restore(ctx, m.target, sourceName, checkUnused, func(store bucket.Bucket, clusterID string) error {

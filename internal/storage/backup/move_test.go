@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 
 	"ringlog/internal/bucket"
@@ -234,4 +235,56 @@ func TestMoveIgnoresDirectoryMarkers(t *testing.T) {
 	}
 	requireErrorIs(t, errors.Join(m.runMove(), m.target.loadIdentity()), nil)
 	requireEntryCount(t, m.target, m.lines.entryCount)
+}
+
+func (m *testMove) runRebind() error { return identity.Rebind(m.t.Context(), m.Client, m.ring.ClusterID) }
+
+func TestMoveFailsAfterARebindOfItsSource(t *testing.T) {
+	// The first of these writes precedes the mark.
+	for _, keyPart := range []string{"/tenants/", "/manifests/", "/ring/"} {
+		t.Run(keyPart, func(t *testing.T) {
+			m := newTestMove(t)
+			rebind := sync.OnceValue(m.runRebind)
+			m.target.beforeWrite.Store(new(func(path string) {
+				if strings.Contains(path, keyPart) {
+					_ = rebind() // The result is checked below.
+				}
+			}))
+			requireErrorContains(t, m.runMove(), "the move was abandoned")
+			requireErrorIs(t, errors.Join(rebind(), m.loadIdentity()), nil)
+			m.target.requireNoNodeStarts()
+		})
+	}
+}
+
+func TestRebindFailsOnceAMoveBindsItsTarget(t *testing.T) {
+	m := newTestMove(t)
+	rebind := sync.OnceValue(m.runRebind)
+	m.target.beforeWrite.Store(new(func(path string) {
+		if stored, _ := identity.ReadStatus(t.Context(), m.target); stored.IsRestoring && strings.HasSuffix(path, "/cluster/id.json") {
+			_ = rebind() // The result is checked below.
+		}
+	}))
+	requireErrorIs(t, errors.Join(m.runMove(), m.target.loadIdentity()), nil)
+	requireErrorContains(t, rebind(), "can no longer be abandoned")
+	requireErrorIs(t, m.loadIdentity(), bucket.ErrUnsafe)
+	_, err := Salvage(t.Context(), m.Client, true, newReporter(t))
+	requireErrorIs(t, errors.Join(err, m.loadIdentity()), nil)
+}
+
+func TestMoveRefusesABucketWithoutARing(t *testing.T) {
+	t.Parallel()
+	cluster, target := startCluster(t), startBucket(t)
+	defer requireObjects(t, target, readObjects(t, target))
+	_, err := Move(t.Context(), cluster.Client, target.Client, newReporter(t))
+	requireErrorContains(t, err, "has no ring")
+	requireErrorIs(t, cluster.loadIdentity(), nil)
+}
+
+func TestRepeatedMoveFailsAfterNodesHaveRunOnItsTarget(t *testing.T) {
+	m := newTestMove(t)
+	requireErrorIs(t, m.runMove(), nil)
+	_, err := ring.WriteLease(t.Context(), m.target, ring.Lease{}, m.nodes[0], 1)
+	requireErrorIs(t, err, nil)
+	requireErrorContains(t, m.runMove(), "has run on it")
 }
