@@ -125,7 +125,8 @@ func (f *adminFlags) newVerification() (verification, error) {
 			}
 			manager := memory.NewManager(memory.DefaultLimitBytes)
 			defer manager.Close()
-			return verify.Run(bucket.WithLongTimeouts(ctx), catalog.NewStore(catalog.Config{Bucket: store}), verify.Options{
+			catalogStore := catalog.NewStore(catalog.Config{Bucket: store, ListRingPartitions: ring.NewPartitionLister(store)})
+			return verify.Run(bucket.WithLongTimeouts(ctx), catalogStore, verify.Options{
 				Memory:         manager,
 				Cluster:        &verify.Cluster{Settings: tenant.NewRegistry(store), VerifyIdentity: identity.VerifyStored},
 				ReportProgress: func(progress verify.Progress) { latest.Store(&progress) },

@@ -42,7 +42,7 @@ func ParseDeferredKey(key string) (tenant string, partition model.PartitionID, i
 	return tenant, partition, id, isValid && DeferredKey(tenant, partition, id) == key
 }
 
-// ListDeferred returns the stored deferred sections of tenant.
+// ListDeferred returns the stored deferred sections of tenant. It may omit some, since its listing spans directories.
 func (s *Store) ListDeferred(ctx context.Context, tenant string) (stored []Level0Info, err error) {
 	err = s.bucket.List(ctx, formatDeferredPrefix(tenant), func(info bucket.ObjectInfo) error {
 		if _, partition, id, isValid := ParseDeferredKey(info.Key); isValid {
@@ -197,16 +197,26 @@ func (s *Store) ListMissingSections(ctx context.Context, tenant string) (Level0S
 	if err != nil {
 		return nil, err
 	}
+	missing, listed := newLevel0Set(before.Value.Payload.Deferred), Level0Set{}
+	for _, info := range stored {
+		listed.AddID(info.Partition, info.ID)
+	}
+	for _, source := range missing.removeAll(listed).ListSources() {
+		for id := range source.IDs.All() {
+			if _, isStored, err := bucket.FindObject(ctx, s.bucket, DeferredKey(tenant, source.Partition, id)); err != nil {
+				return nil, err
+			} else if isStored {
+				listed.AddID(source.Partition, id)
+			}
+		}
+	}
 	after, err := s.getRootDocument(tenant).ReadMarker(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// A section that was covered during the listing may have been deleted.
-	present := newLevel0Set(before.Value.Payload.Deferred).removeAll(newLevel0Set(after.Value.Payload.Deferred))
-	for _, info := range stored {
-		present.AddID(info.Partition, info.ID)
-	}
-	return newLevel0Set(before.Value.Payload.Deferred).removeAll(present), nil
+	covered := newLevel0Set(before.Value.Payload.Deferred).removeAll(newLevel0Set(after.Value.Payload.Deferred))
+	return missing.removeAll(listed).removeAll(covered), nil
 }
 
 // CheckCompleteness returns document.ErrDamaged if m may lack deferred sections.

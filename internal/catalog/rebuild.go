@@ -54,19 +54,6 @@ func (s *Store) UnmarkPublished(ctx context.Context, partition model.PartitionID
 	})
 }
 
-// VisitStoredLevel0 calls visit with the stored level-0 objects of each partition that has any. It reads no ledger.
-func (s *Store) VisitStoredLevel0(ctx context.Context, visit func([]Level0Info) error) error {
-	var partitions [][]Level0Info
-	err := s.listLevel0(ctx, level0Prefix, func(stored []Level0Info) error {
-		partitions = append(partitions, stored)
-		return nil
-	})
-	for index := 0; err == nil && index < len(partitions); index++ {
-		err = visit(partitions[index])
-	}
-	return err
-}
-
 // ListDocuments returns, in order, the tenants and partitions that have or have had a root or a ledger. Unlike
 // ListTenants, it lists every object of the catalog.
 func (s *Store) ListDocuments(ctx context.Context) ([]string, []model.PartitionID, error) {
@@ -89,6 +76,13 @@ func (s *Store) ListDocuments(ctx context.Context) ([]string, []model.PartitionI
 		}
 	}
 	return slices.Sorted(maps.Keys(tenants)), slices.Sorted(maps.Keys(partitions)), nil
+}
+
+// IsRootOutdated reports whether the root of tenant is missing or older than its marker. A corrupt root is neither.
+func (s *Store) IsRootOutdated(ctx context.Context, tenant string) (bool, error) {
+	state, err := s.getRootDocument(tenant).ReadStoredState(ctx)
+	isCorrupt := state.Document.Exists() && state.Document.Version == 0
+	return err == nil && !isCorrupt && state.Document.Version < state.Marker.Value.Version, err
 }
 
 // ListTenantsWithoutDocuments returns the tenants that have objects, but neither a root nor a version marker.

@@ -73,6 +73,8 @@ type Config struct {
 	GetSettingsVersion func() uint64
 	// RaiseMark increases a mark that the queries of every node pass to GetManifest. It is nil where no node runs.
 	RaiseMark func(context.Context) error
+	// ListRingPartitions, if not nil, returns the partitions of the ring. Those may have level-0 objects, but no ledger yet.
+	ListRingPartitions func(context.Context) ([]model.PartitionID, error)
 	// Peers is nil where no node runs.
 	Peers Peers
 	// ShareRead lets a simulation replace the goroutine of a Catalog's shared read.
@@ -95,6 +97,8 @@ type Store struct {
 	pages        *otter.Cache[string, *page]
 	// lastUploads maps a tenant to the latest modification time of the unreferenced objects that its last collection spared.
 	lastUploads sync.Map
+
+	listRingPartitions func(context.Context) ([]model.PartitionID, error)
 }
 
 // NewStore returns a Store. It starts no goroutine.
@@ -123,6 +127,8 @@ func NewStore(config Config) *Store {
 			return cached.snapshot.Value.estimateMemory()
 		}),
 		pages: newCache(config.CacheBytes/4*3, (*page).estimateMemory),
+
+		listRingPartitions: config.ListRingPartitions,
 	}
 }
 

@@ -80,7 +80,8 @@ func isBackedUp(key string) bool {
 	return area.IsBackedUp && fs.ValidPath(key)
 }
 
-// listStoredObjects returns the set of the objects in a destination, whether or not an inventory lists them.
+// listStoredObjects returns the set of the objects in a destination, whether or not an inventory lists them. Its listing
+// spans directories, so it may omit some.
 func listStoredObjects(ctx context.Context, store bucket.Bucket) (map[Entry]bool, error) {
 	stored := map[Entry]bool{}
 	return stored, store.List(ctx, objectPrefix, func(info bucket.ObjectInfo) error {
@@ -124,6 +125,15 @@ type Inventory struct {
 	// StartTime precedes the flush, so the backup has every unexpired line that was acknowledged before it.
 	StartTime time.Time `json:"start_time"`
 	Objects   []Entry   `json:"objects"`
+}
+
+// computeDigest identifies the keys and the contents of the objects.
+func (i Inventory) computeDigest() string {
+	digest := sha256.New()
+	for _, entry := range i.Objects {
+		fmt.Fprintln(digest, entry.Key, entry.SHA256)
+	}
+	return hex.EncodeToString(digest.Sum(nil))
 }
 
 func formatInventoryKey(number uint64) string {

@@ -102,7 +102,7 @@ func (m *move) runRestore(ctx context.Context, copyObjects func(writer *bucketWr
 		return "", err
 	}
 	if !stored.IsRestoring && stored.RestoreSource == sourceName {
-		return stored.ID, checkNoNodeHasRun(ctx, m.target, stored)
+		return stored.ID, checkNoNodeHasRun(ctx, m.target, stored.ID)
 	}
 	// Only a new version of the ring fails the write of a paused controller, so nothing would fence the first one.
 	if current, err := ring.Read(ctx, m.source, ring.Stored{}); err != nil || current.Ring == nil {

@@ -237,7 +237,9 @@ func TestMoveIgnoresDirectoryMarkers(t *testing.T) {
 	requireEntryCount(t, m.target, m.lines.entryCount)
 }
 
-func (m *testMove) runRebind() error { return identity.Rebind(m.t.Context(), m.Client, m.ring.ClusterID) }
+func (m *testMove) runRebind() error {
+	return identity.Rebind(m.t.Context(), m.Client, m.ring.ClusterID)
+}
 
 func TestMoveFailsAfterARebindOfItsSource(t *testing.T) {
 	// The first of these writes precedes the mark.

@@ -39,10 +39,21 @@ func PlanPrune(ctx context.Context, store bucket.Bucket, keepCount int) (*PruneP
 	if err != nil {
 		return nil, err
 	}
+	for _, number := range plan.DroppedNumbers {
+		// Once its inventory is deleted, nothing names an object that listings omit. An unreadable inventory is dropped too.
+		if inventory, err := readInventory(ctx, store, number); err == nil {
+			if err := inventory.addUnlistedEntries(ctx, store, isStored); err != nil {
+				return nil, err
+			}
+		}
+	}
 	unlisted := maps.Clone(isStored)
 	for _, number := range plan.KeptNumbers {
 		inventory, err := readInventory(ctx, store, number)
 		if err == nil {
+			if err := inventory.addUnlistedEntries(ctx, store, isStored); err != nil {
+				return nil, err
+			}
 			inventory.replaceLostEntries(isStored)
 			err = checkAllStored(inventory, isStored)
 		}

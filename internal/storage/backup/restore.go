@@ -23,8 +23,9 @@ type RestoreOptions struct {
 	DeletionSource bucket.Bucket
 }
 
-// restoreSourceFormat describes a backup by its number, its cluster and its start time.
-const restoreSourceFormat = "backup %d of cluster %s from %s"
+// restoreSourceFormat describes a backup by its number, its cluster, its start time and its content. Two destinations may
+// have backups that differ only in the last.
+const restoreSourceFormat = "backup %d of cluster %s from %s with digest %s"
 
 // Restore copies a backup from source to the empty bucket target, and makes that a new cluster, whose ID it returns. It only
 // reads source. No node starts on target before it has succeeded, and a call after a failure continues the copy.
@@ -39,7 +40,7 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 	}
 	if stored.IsRestoring && options.BackupNumber == Newest {
 		// identity.Restore refuses a source of another form.
-		_, _ = fmt.Sscanf(stored.RestoreSource, restoreSourceFormat, &options.BackupNumber, new(string), new(string))
+		_, _ = fmt.Sscanf(stored.RestoreSource, restoreSourceFormat, &options.BackupNumber, new(string), new(string), new(string))
 	}
 	inventory, err := readInventory(ctx, source, options.BackupNumber)
 	if err != nil {
@@ -51,22 +52,32 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 			return Summary{}, "", fmt.Errorf("read the deletions of --deletions-from: %w", err)
 		}
 	}
-	sourceName := fmt.Sprintf(restoreSourceFormat, inventory.Number, inventory.ClusterID, inventory.StartTime.Format(time.RFC3339))
-	if !stored.IsRestoring && stored.RestoreSource == sourceName {
-		if err = checkNoNodeHasRun(ctx, target, stored); err == nil && later != nil {
-			err = restoreDeletions(ctx, target, later, reporter)
-		}
-		return inventory.getSummary(), stored.ID, err
-	}
-	isStored, err := listStoredObjects(ctx, source)
+	sourceName := fmt.Sprintf(restoreSourceFormat, inventory.Number, inventory.ClusterID, inventory.StartTime.Format(time.RFC3339),
+		inventory.computeDigest())
+	isStored, err := inventory.locateEntries(ctx, source)
 	if err != nil {
 		return Summary{}, "", err
 	}
-	inventory.replaceLostEntries(isStored)
+	// The command that has finished the restore may have had other options.
+	completeFinishedRestore := func(clusterID string) error {
+		if err := checkNoNodeHasRun(ctx, target, clusterID); err != nil {
+			return err
+		}
+		dataEntries := slices.DeleteFunc(slices.Clone(inventory.Objects), func(entry Entry) bool { return !isDataKey(entry.Key) })
+		_, err := copyEntries(ctx, source, target, dataEntries, options.AllowsDamage, reporter)
+		if err != nil || later == nil {
+			return err
+		}
+		return restoreDeletions(ctx, target, later, reporter)
+	}
+	if !stored.IsRestoring && stored.RestoreSource == sourceName {
+		return inventory.getSummary(), stored.ID, completeFinishedRestore(stored.ID)
+	}
 	if err := checkAllStored(inventory, isStored); err != nil && !options.AllowsDamage {
 		return Summary{}, "", addDamageAdvice(err)
 	}
 	checkUnused := func(bool) error { return checkEmpty(ctx, target) }
+	isPrepared := false
 	clusterID, err = identity.Restore(ctx, target, sourceName, checkUnused, func(store bucket.Bucket, clusterID string) error {
 		copied, err := copyEntries(ctx, source, store, inventory.Objects, options.AllowsDamage, reporter)
 		if err == nil {
@@ -75,11 +86,15 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 		if err == nil {
 			err = restoreDeletions(ctx, store, later, reporter)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = requireTokenConfirmation(ctx, store, reporter)
 		}
-		return requireTokenConfirmation(ctx, store, reporter)
+		isPrepared = err == nil
+		return err
 	})
+	if err == nil && !isPrepared {
+		err = completeFinishedRestore(clusterID)
+	}
 	return inventory.getSummary(), clusterID, err
 }
 
@@ -87,11 +102,11 @@ func addDamageAdvice(err error) error {
 	return fmt.Errorf("%w; restore another --backup to an empty target, or see --allow-damage in 'ringlog admin restore --help'", err)
 }
 
-// checkNoNodeHasRun lets the repetition of a finished restore succeed only while target still equals the backup.
-func checkNoNodeHasRun(ctx context.Context, target bucket.Bucket, stored identity.Status) error {
+// checkNoNodeHasRun lets the repetition of a finished restore or move succeed only while no node has changed target.
+func checkNoNodeHasRun(ctx context.Context, target bucket.Bucket, clusterID string) error {
 	lease, err := ring.ReadLease(ctx, target)
 	if err == nil && lease.ETag != "" {
-		err = fmt.Errorf("the target is not empty: cluster %s has run on it since its restore; use an empty bucket or prefix", stored.ID)
+		err = fmt.Errorf("the target is not empty: cluster %s has run on it since its restore; use an empty bucket or prefix", clusterID)
 	}
 	return err
 }

@@ -76,7 +76,10 @@ func salvageCatalog(ctx context.Context, storage *compactor.Compactor, reporter 
 		return err
 	}
 	for _, rebuilt := range report.RebuiltTenants {
-		reporter.Printf("The copy had no manifest of tenant %q, so one was built from its objects.", rebuilt)
+		reporter.Printf("The copy had no manifest of tenant %q, or an outdated one, so one was built from its objects.", rebuilt)
+	}
+	for _, damage := range report.Damage {
+		reporter.Printf("Warning: %v. Its tenant's queries fail until you start the nodes, and repair what 'ringlog admin verify' names.", damage)
 	}
 	for _, key := range report.MissingKeys {
 		reporter.Printf("Object %s is missing, as after a backup that ended early. Queries that need it fail until you copy it "+

@@ -102,5 +102,6 @@ func PublishStopped(ctx context.Context, store bucket.Bucket) error {
 func runCompactor(store bucket.Bucket, run func(*compactor.Compactor) error) error {
 	manager := memory.NewManager(memory.DefaultLimitBytes)
 	defer manager.Close()
-	return run(compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: store}), Memory: manager}))
+	catalogStore := catalog.NewStore(catalog.Config{Bucket: store, ListRingPartitions: ring.NewPartitionLister(store)})
+	return run(compactor.New(compactor.Config{Store: catalogStore, Memory: manager}))
 }

@@ -4,10 +4,36 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"ringlog/internal/bucket"
 )
+
+// addUnlistedEntries adds to isStored, a result of listStoredObjects, the stored entries of i that its listing has omitted.
+func (i *Inventory) addUnlistedEntries(ctx context.Context, store bucket.Bucket, isStored map[Entry]bool) error {
+	unlisted := slices.DeleteFunc(slices.Clone(i.Objects), func(entry Entry) bool { return isStored[entry] })
+	found := make([]bucket.ObjectInfo, len(unlisted))
+	err := runInParallel(ctx, len(unlisted), func(ctx context.Context, index int) (err error) {
+		found[index], _, err = bucket.FindObject(ctx, store, unlisted[index].getStoredKey())
+		return err
+	})
+	for _, info := range found {
+		if entry, isValid := parseStoredObject(info); isValid {
+			isStored[entry] = true
+		}
+	}
+	return err
+}
+
+// locateEntries makes the entries of i refer to stored objects as far as possible, and returns the set of the stored objects.
+func (i *Inventory) locateEntries(ctx context.Context, store bucket.Bucket) (isStored map[Entry]bool, err error) {
+	if isStored, err = listStoredObjects(ctx, store); err == nil {
+		err = i.addUnlistedEntries(ctx, store, isStored)
+	}
+	i.replaceLostEntries(isStored)
+	return isStored, err
+}
 
 // replaceLostEntries makes each entry that isStored lacks refer to the newest stored object with its key and content, if
 // there is one. A later backup uploads a lost object under its own number, and inventories are immutable.
@@ -26,7 +52,7 @@ func (i *Inventory) replaceLostEntries(isStored map[Entry]bool) {
 	}
 }
 
-// checkAllStored compares inventory with the result of listStoredObjects.
+// checkAllStored compares inventory with the result of locateEntries.
 func checkAllStored(inventory Inventory, isStored map[Entry]bool) error {
 	for _, entry := range inventory.Objects {
 		if !isStored[entry] {
@@ -43,11 +69,9 @@ func Verify(ctx context.Context, store bucket.Bucket, number uint64, reporter *R
 	if err != nil {
 		return Summary{}, err
 	}
-	isStored, err := listStoredObjects(ctx, store)
-	if err != nil {
+	if _, err := inventory.locateEntries(ctx, store); err != nil {
 		return Summary{}, err
 	}
-	inventory.replaceLostEntries(isStored)
 	var damagedCount atomic.Int64
 	err = transferEntries(ctx, inventory.Objects, func(ctx context.Context, entry Entry) error {
 		data, err := readStoredObject(ctx, store, entry)

@@ -13,6 +13,8 @@ import (
 func TestIdlePassReadsOneObjectOfEachTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tenantCount, ledgerReadCount = 20, 4
+		// One listing is of the tenants. Each of two passes over level 0 lists that, the ledgers, and the partition.
+		const listingCount = 1 + 2*3
 		f, ctx := newFixture(t), t.Context()
 		time.Sleep(time.Hour)
 		owner := f.newCompactorWithConfig(Config{
@@ -24,7 +26,7 @@ func TestIdlePassReadsOneObjectOfEachTenant(t *testing.T) {
 		requireNoError(t, f.flusher.Publish(ctx, f.flushTenants(2, tenantCount)))
 		counter := f.countRequests(0)
 		requireNoError(t, owner.Maintain(ctx))
-		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationGet: tenantCount + ledgerReadCount, bucket.OperationList: 3})
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationGet: tenantCount + ledgerReadCount, bucket.OperationList: listingCount})
 
 		// The publisher never empties its deletion queue, as after a crash.
 		time.Sleep(DefaultCompactionInterval)

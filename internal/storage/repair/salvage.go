@@ -15,8 +15,10 @@ import (
 
 // CopyReport is the result of CompleteCopy.
 type CopyReport struct {
-	// RebuiltTenants had objects, but no manifest.
+	// RebuiltTenants had no manifest, or one that was older than its marker.
 	RebuiltTenants []string
+	// Damage holds an error for each tenant whose manifest stays damaged or missing.
+	Damage []error
 	// MissingKeys names the data objects that a manifest lists, and that the copy lacks.
 	MissingKeys []string
 	// CorruptKeys names the corrupt level-0 objects, and the corrupt data objects that no manifest lists.
@@ -31,19 +33,7 @@ type CopyReport struct {
 // between, and the markers may lack deferrals. A manifest may also be outdated together with its marker.
 func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err error) {
 	ctx = bucket.WithRepeatedReads(ctx)
-	tenants, err := r.store.ListTenantsWithoutDocuments(ctx)
-	if err != nil {
-		return report, err
-	}
-	for _, tenant := range tenants {
-		// A corrupt object leaves only its tenant damaged.
-		if err := r.RebuildManifest(ctx, tenant); err == nil {
-			report.RebuiltTenants = append(report.RebuiltTenants, tenant)
-		} else if !errors.Is(err, block.ErrCorrupt) {
-			return report, err
-		}
-	}
-	if report.MissingKeys, report.CorruptKeys, err = r.adoptUnlistedObjects(ctx); err != nil {
+	if report, err = r.completeManifests(ctx); err != nil {
 		return report, err
 	}
 	report.UnresolvedKeys = slices.Clone(report.CorruptKeys)
@@ -61,7 +51,8 @@ func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err err
 	if err != nil {
 		return report, err
 	}
-	if tenants, err = r.store.ListDeferredTenants(ctx); err != nil {
+	tenants, err := r.store.ListDeferredTenants(ctx)
+	if err != nil {
 		return report, err
 	}
 	return report, r.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
@@ -73,25 +64,52 @@ func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err err
 	})
 }
 
-// adoptUnlistedObjects calls adoptTenantObjects for every tenant. The queries of a tenant with a damaged manifest fail until a
-// rebuild, which lists every object.
-func (r *Repairer) adoptUnlistedObjects(ctx context.Context) (missingKeys, corruptKeys []string, _ error) {
-	tenants, err := r.store.ListTenants(ctx)
+// completeManifests calls completeManifest for every tenant.
+func (r *Repairer) completeManifests(ctx context.Context) (total CopyReport, _ error) {
+	tenants, _, err := r.store.ListDocuments(ctx)
 	if err != nil {
-		return nil, nil, err
+		return total, err
 	}
-	missing, corrupt := make([][]string, len(tenants)), make([][]string, len(tenants))
+	withoutDocuments, err := r.store.ListTenantsWithoutDocuments(ctx)
+	if err != nil {
+		return total, err
+	}
+	slices.Sort(withoutDocuments)
+	reports := make([]CopyReport, len(tenants))
 	err = r.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
-		err := catalog.RetryConflicts(func() (err error) {
-			missing[index], corrupt[index], err = r.adoptTenantObjects(ctx, tenants[index])
-			return err
-		})
-		if catalog.IsDamage(err) {
-			return nil
+		_, lacksDocuments := slices.BinarySearch(withoutDocuments, tenants[index])
+		err := r.completeManifest(ctx, tenants[index], lacksDocuments, &reports[index])
+		if catalog.IsDamage(err) || errors.Is(err, block.ErrCorrupt) {
+			reports[index].Damage, err = []error{err}, nil // It fails only the queries of its tenant.
 		}
 		return err
 	})
-	return slices.Concat(missing...), slices.Concat(corrupt...), err
+	for _, report := range reports {
+		total.RebuiltTenants = append(total.RebuiltTenants, report.RebuiltTenants...)
+		total.MissingKeys = append(total.MissingKeys, report.MissingKeys...)
+		total.CorruptKeys = append(total.CorruptKeys, report.CorruptKeys...)
+		total.Damage = append(total.Damage, report.Damage...)
+	}
+	return total, err
+}
+
+// completeManifest rebuilds the manifest of tenant if it was copied before its objects or its marker, and adopts the unlisted
+// objects. It repairs no other damage, since a rebuild would hide the loss of the objects that only that damage shows.
+func (r *Repairer) completeManifest(ctx context.Context, tenant string, lacksDocuments bool, report *CopyReport) error {
+	isOutdated, err := r.store.IsRootOutdated(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	if isOutdated || lacksDocuments {
+		if err := r.RebuildManifest(ctx, tenant); err != nil {
+			return err
+		}
+		report.RebuiltTenants = []string{tenant}
+	}
+	return catalog.RetryConflicts(func() (err error) {
+		report.MissingKeys, report.CorruptKeys, err = r.adoptTenantObjects(ctx, tenant)
+		return err
+	})
 }
 
 // adoptTenantObjects adopts the intact objects that a later manifest may have listed. If a repeated copy has ended early, the manifest

@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"maps"
+	"testing"
+
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/storage/compactor"
+)
+
+func TestShortListingsChangeNoPrune(t *testing.T) {
+	for directoryCount := range 4 {
+		f, ctx := newFixture(t), t.Context()
+		f.requireBackup()
+		f.replaceObjects()
+		inventory, _ := f.requireBackup()
+		short := buckettest.ShortListings{Bucket: f.destination, DirectoryCount: directoryCount}
+		plan, err := PlanPrune(ctx, short, 1)
+		requireErrorIs(t, err, nil)
+		requireErrorIs(t, plan.DeleteObjects(ctx), nil)
+		expected := map[Entry]bool{}
+		for _, entry := range inventory.Objects {
+			expected[entry] = true
+		}
+		if actual, err := listStoredObjects(ctx, f.destination); err != nil || !maps.Equal(actual, expected) {
+			t.Fatalf("%d objects remain, with the error %v; expected the %d of the kept backup", len(actual), err, len(expected))
+		}
+	}
+}
+
+// Only the ring names the partition of the unpublished object.
+func TestShortListingsHideNoLevel0ObjectFromARecovery(t *testing.T) {
+	m := newTestMove(t)
+	requireErrorIs(t, m.Delete(t.Context(), "ledgers/1"), nil)
+	requireErrorIs(t, m.Delete(t.Context(), "versions/ledgers/1"), nil)
+	short := buckettest.ShortListings{Bucket: m}
+	requireErrorIs(t, runCompactor(short, func(storage *compactor.Compactor) error { return storage.RecoverLevel0(t.Context()) }), nil)
+	manifest, err := m.lines.store.ReadManifest(t.Context(), "acme")
+	if err != nil || !manifest.GetSourceIDs(m.unpublished.Partition).Contains(m.unpublished.ID) {
+		t.Errorf("the manifest lacks the level-0 object, or has the error %v", err)
+	}
+}
