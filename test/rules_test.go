@@ -80,6 +80,9 @@ func TestRulesAreReplayedAndSurviveBackupAndRestore(t *testing.T) {
 	})
 	requireEqual(t, formatRuleGroup("first"), string(client.get("rules/shop/first").body))
 	requireEqual(t, nil, restored.verifyBucket(t).Problems)
+	requireEqual(t, 1, len(listKeys(t, restored.openBucket(t), "rules/delivery-hold")))
+	restored.runAdmin(t, "rules", "confirm").requireExit(0)
+	requireEqual(t, 0, len(listKeys(t, restored.openBucket(t), "rules/delivery-hold")))
 	client.send(http.MethodDelete, "/admin/tenants/acme/rules", nil).requireStatus(http.StatusAccepted)
 	client.get("rules").requireStatus(http.StatusNotFound)
 }

@@ -29,7 +29,7 @@ func newAdminCommand() *cobra.Command {
 		newRingCommand(f), newRemoveNodeCommand(f), newDeclareLostCommand(f), newRepairRingCommand(f), newFlushCommand(f), newCompactCommand(f),
 		newVerifyCommand(f), newAbandonObjectCommand(f), newRebuildCommand(f), newTenantCommand(f), newTokenCommand(f),
 		newBackupCommand(f), newRestoreCommand(f), newMoveCommand(f), newRebindCommand(f),
-		newUsageCommand(f), newAdminQueryCommand(f), newAuditCommand(f), newAuthCommand(f), newFinalizeUpgradeCommand(f), newRepairSettingsCommand(f))
+		newAdminRulesCommand(f), newUsageCommand(f), newAdminQueryCommand(f), newAuditCommand(f), newAuthCommand(f), newFinalizeUpgradeCommand(f), newRepairSettingsCommand(f))
 	command.Long = "Inspect and operate a cluster, through any of its nodes.\n" +
 		"Except with 'ringlog cluster', that needs an operator token; see 'ringlog admin token create --help'."
 	command.Example = "  ringlog admin ring\n" +

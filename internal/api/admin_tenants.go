@@ -43,7 +43,8 @@ func (s *server) loadTenant(request *http.Request) (admin.Tenant, error) {
 // describeTenant describes the defaults if id is empty, since no tenant has that ID.
 func (s *server) describeTenant(id string) admin.Tenant {
 	described := admin.Tenant{
-		ID: id, State: s.Tenants.GetLifecycle(id).State.String(), Limits: s.Tenants.GetEffectiveValues(id), Overrides: s.Tenants.GetOverrides(id),
+		ID: id, State: s.Tenants.GetLifecycle(id).State.String(),
+		Limits: s.Tenants.GetEffectiveValues(id).RedactURLs(), Overrides: s.Tenants.GetOverrides(id).RedactURLs(),
 	}
 	if current := s.Rings.Current(); current != nil {
 		described.ShardSize = current.GetWritePlacement().GetShardSize(id)

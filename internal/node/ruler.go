@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -21,7 +22,8 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 		Destinations: n.config.RuleDestinations, GetLimits: s.tenants.GetLimits, NodeID: s.identity.ID, Bucket: s.bucket,
 		Rings: s.rings, Client: s.client, Clock: s.clock, Memory: s.memory, Scheduler: s.scheduler, CanReadBucket: s.tenants.CanReadBucket,
 		GetLifecycle: s.tenants.GetLifecycle, RefreshSettings: s.tenants.Refresh, EnsureCurrent: s.propagation.EnsureCurrent,
-		CheckReadiness: s.CheckReadiness, Query: s.runRuleQuery, Logger: s.logger, Registerer: n.registry,
+		CheckReadiness: s.CheckReadiness, Query: s.runRuleQuery,
+		QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout), Logger: s.logger, Registerer: n.registry,
 	})
 }
 

@@ -23,12 +23,8 @@ const (
 	stateFiring   = "firing"
 )
 
-const (
-	// maxTenantAlertBytes limits the memory of the alerts of one tenant.
-	maxTenantAlertBytes = 8 << 20
-	// The alerts of all tenants share the node's memory budget divided by alertQuotaDivisor.
-	alertQuotaDivisor = 16
-)
+// maxTenantAlertBytes limits the memory of the alerts of one tenant.
+const maxTenantAlertBytes = maxAccountBytes
 
 // The memory of an alert, and of one of its labels or annotations, beyond their texts.
 const (
@@ -50,8 +46,21 @@ type Alert struct {
 // alertSet holds the alerts of one rule, by the text of their labels. It is immutable once advanceAlerts has returned it.
 type alertSet map[string]Alert
 
+// measureBytes counts texts as they are stored and sent, in JSON.
 func (a Alert) measureBytes() int {
-	return alertOverheadBytes + labelOverheadBytes*(len(a.Labels)+len(a.Annotations)) + measureTextBytes(a.Labels) + measureTextBytes(a.Annotations)
+	const escapeGrowthBytes = len(`\u0000`) - 1
+	size := alertOverheadBytes
+	for _, texts := range []map[string]string{a.Labels, a.Annotations} {
+		for name, text := range texts {
+			size += labelOverheadBytes + len(name) + len(text)
+			for index := range len(text) {
+				if code := text[index]; code < ' ' && code != '\n' || code == '<' || code == '>' || code == '&' {
+					size += escapeGrowthBytes
+				}
+			}
+		}
+	}
+	return size
 }
 
 func (s alertSet) measureBytes() (size int) {
@@ -61,22 +70,26 @@ func (s alertSet) measureBytes() (size int) {
 	return size
 }
 
-func (g groupAlerts) measureBytes() (size int) {
-	for _, alerts := range g {
-		size += alerts.measureBytes()
+// delayPending returns s after a period of duration that does not count toward `for`.
+func (s alertSet) delayPending(duration time.Duration) alertSet {
+	if duration <= 0 {
+		return s
 	}
-	return size
-}
-
-// hasEqualStates ignores values and annotations, which change in every evaluation.
-func (s alertSet) hasEqualStates(other alertSet) bool {
-	return maps.EqualFunc(s, other, func(a, b Alert) bool {
-		return a.State == b.State && a.ActiveAt.Equal(b.ActiveAt) && a.KeepFiringSince.Equal(b.KeepFiringSince)
-	})
+	delayed := maps.Clone(s)
+	for labels, alert := range s {
+		if alert.State == statePending {
+			alert.ActiveAt = alert.ActiveAt.Add(duration)
+			delayed[labels] = alert
+		}
+	}
+	return delayed
 }
 
 // buildAlerts returns an alert without a state for each of series. It fails once they need more than maxBytes.
 func buildAlerts(rule Rule, series []logql.Series, maxBytes int, checkpoints *checkpoint.Counter) (alertSet, error) {
+	if len(series) == 0 {
+		return nil, nil
+	}
 	labelTemplates, labelErr := compileTemplates(rule.Labels)
 	annotationTemplates, annotationErr := compileTemplates(rule.Annotations)
 	if err := cmp.Or(labelErr, annotationErr); err != nil {
@@ -94,11 +107,11 @@ func buildAlerts(rule Rule, series []logql.Series, maxBytes int, checkpoints *ch
 			return nil, newDuplicateError(key)
 		}
 		alerts[key] = alert
-		maxBytes -= alert.measureBytes()
-		if maxBytes < 0 {
+		size := alert.measureBytes()
+		if maxBytes -= size; maxBytes < 0 {
 			return nil, fmt.Errorf("the rule has %d series, and the tenant's alerts would exceed %d bytes or its share of the node's memory", len(series), maxTenantAlertBytes)
 		}
-		if err := checkpoints.AddWork(alert.measureBytes()); err != nil {
+		if err := checkpoints.AddWork(size); err != nil {
 			return nil, err
 		}
 	}
@@ -125,10 +138,10 @@ func expandTemplates(destination map[string]string, templates map[string]*linete
 	}
 }
 
-// advanceAlerts returns the alerts after an evaluation at now that found present, and the firing ones that it ended.
+// advanceAlerts returns the alerts after an evaluation at now that found present.
 // keep_firing_for prolongs only the alerts that fit in maxBytes beside present.
-func advanceAlerts(rule Rule, previous, present alertSet, now time.Time, maxBytes int) (next alertSet, resolved []Alert) {
-	next = alertSet{}
+func advanceAlerts(rule Rule, previous, present alertSet, now time.Time, maxBytes int) alertSet {
+	next := alertSet{}
 	for key, alert := range present {
 		alert.ActiveAt = now
 		alert.State = statePending
@@ -152,9 +165,7 @@ func advanceAlerts(rule Rule, previous, present alertSet, now time.Time, maxByte
 		if now.Sub(alert.KeepFiringSince) < time.Duration(rule.KeepFiringFor) && alert.measureBytes() <= freeBytes {
 			freeBytes -= alert.measureBytes()
 			next[key] = alert
-		} else {
-			resolved = append(resolved, alert)
 		}
 	}
-	return next, resolved
+	return next
 }

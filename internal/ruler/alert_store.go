@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
@@ -17,19 +19,23 @@ import (
 
 const (
 	alertsPrefix = "rules/alerts/"
-	// alertStoreTimeout bounds how long an outage of the bucket delays an alert.
+	// alertStoreTimeout bounds how long an outage of the bucket delays an evaluation that needs the stored alerts.
 	alertStoreTimeout = 5 * time.Second
+	// pendingSaveInterval is how often the time of a group with a pending alert is stored. It is well within catchUpWindow.
+	pendingSaveInterval = 5 * time.Second
+	// maxParallelAlertObjects bounds the encoded alerts that one tenant has in memory.
+	maxParallelAlertObjects = 4
 )
 
-// groupAlerts holds the alerts of the rules of a group that have any, by getRuleKeys.
-type groupAlerts map[string]alertSet
+var errNoBucket = errors.New("this node cannot read the bucket")
 
 type storedAlerts struct {
-	// Time is that of the evaluation that has last changed Rules.
+	// Time is that of an evaluation whose result is Rules. It is zero in the object of a new group.
 	Time  time.Time   `json:"time"`
 	Rules groupAlerts `json:"rules"`
 }
 
+// The version of an object is a random number of its writer.
 var alertsCodec = document.NewJSONCodec[storedAlerts](envelope.Format{Magic: "RRA", Version: 1})
 
 func hashValues(values ...any) string {
@@ -37,138 +43,150 @@ func hashValues(values ...any) string {
 	return fmt.Sprintf("%x", hash[:16])
 }
 
-// getRuleKeys returns a distinct key for each rule. As in Prometheus, alerts survive an edit that keeps the name and labels.
-func getRuleKeys(rules []Rule) (keys []string) {
-	counts := map[string]int{}
-	for _, rule := range rules {
-		hash := hashValues(rule.Alert, rule.Labels)
-		keys = append(keys, fmt.Sprintf("%s-%d", hash, counts[hash]))
-		counts[hash]++
-	}
-	return keys
-}
-
-// alertStore is the object with the alerts of one group. It has no version marker: any evaluator's state is valid, so the
-// latest evaluation wins, and evaluation must continue if the object is lost.
-type alertStore struct {
-	bucket bucket.Bucket
-	key    string
-	// stored is the object as this node has last read or written it.
-	stored storedAlerts
-	// hasFailedRead keeps save from overwriting alerts that this node has not seen.
-	hasFailedRead bool
-	// hasFailedWrite means that the object may differ from stored.
-	hasFailedWrite bool
-	// isSuperseded means that save has found another node's later evaluation.
-	isSuperseded bool
-}
-
-func newAlertStore(store bucket.Bucket, tenant string, id groupID) *alertStore {
-	return &alertStore{bucket: store, key: formatAlertsKey(tenant, id)}
-}
-
 func formatAlertsKey(tenant string, id groupID) string {
 	return catalog.FormatTenantKey(alertsPrefix, tenant) + "/" + hashValues(id.namespace, id.name)
 }
 
-// reset stores the empty object of a new group. Its ETag is unique, so every conditional PUT of an earlier group with the name fails.
-func (s *alertStore) reset(ctx context.Context) error {
+// resetAlerts stores the empty object of a new group. Its ETag is unique, so each conditional PUT of an earlier group with the name fails.
+func resetAlerts(ctx context.Context, store bucket.Bucket, key string) error {
 	data, err := alertsCodec.Encode(storedAlerts{}, rand.Uint64())
 	if err != nil {
 		return err
 	}
-	return s.bucket.Put(ctx, s.key, data)
+	return store.Put(ctx, key, data)
 }
 
-func (s *alertStore) readObject(ctx context.Context) (decoded storedAlerts, _ bucket.ETag, _ error) {
-	data, etag, err := s.bucket.Get(ctx, s.key, "")
-	if err == nil {
-		decoded, _, err = alertsCodec.Decode(data)
-	}
-	return decoded, etag, err
+// alertStore is the object with the alerts of one group. It has no version marker, since evaluation must continue if the object is
+// lost. It never replaces the object of another writer that loadChange has not returned. It is safe for concurrent use.
+type alertStore struct {
+	tenant   *tenantRunner
+	key      string
+	writerID uint64
+	// changeCount counts the reads that have found an object of another writer. A state that was derived before one is outdated.
+	changeCount atomic.Int64
+	// isUnreachable is set if the last request has failed.
+	isUnreachable atomic.Bool
+	// known is nil before the first read. It changes only under lock.
+	known atomic.Pointer[objectSummary]
+	lock  *semaphore.Weighted
 }
 
-// load returns the stored alerts if another node has changed them, and otherwise current.
-func (s *alertStore) load(ctx context.Context, current groupAlerts) (groupAlerts, error) {
-	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
+// objectSummary describes the object as this node has last loaded or written it.
+type objectSummary struct {
+	etag bucket.ETag
+	time time.Time
+	alertSummary
+	// needsRewrite is set for a corrupt object, and after a PUT with an unknown outcome.
+	needsRewrite bool
+}
+
+func newAlertStore(tenant *tenantRunner, id groupID) *alertStore {
+	return &alertStore{tenant: tenant, key: formatAlertsKey(tenant.tenant, id), writerID: rand.Uint64(), lock: semaphore.NewWeighted(1)}
+}
+
+// runExclusively calls run with the result of readChange.
+func (s *alertStore) runExclusively(ctx context.Context, timeout time.Duration, run func(context.Context, *storedAlerts, bucket.ETag) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	decoded, _, err := s.readObject(ctx)
-	hasUnstoredAlerts := s.hasFailedRead
-	s.hasFailedRead, s.isSuperseded = false, false
-	switch {
-	case errors.Is(err, bucket.ErrNotFound):
-		s.stored = storedAlerts{}
-		return current, nil
-	case errors.Is(err, document.ErrCorrupt):
-		s.hasFailedWrite = true
-		return current, err
-	case err != nil:
-		s.hasFailedRead = true
-		return current, err
-	case s.holdsStates(decoded.Rules):
-		s.stored.Time = decoded.Time
-		return current, nil
-	}
-	s.stored = decoded
-	if hasUnstoredAlerts {
-		return mergeAlerts(current, decoded.Rules), nil
-	}
-	return decoded.Rules, nil
-}
-
-// mergeAlerts returns each alert of the groups in the version that has been active for longest.
-func mergeAlerts(groups ...groupAlerts) groupAlerts {
-	merged := groupAlerts{}
-	for _, group := range groups {
-		for ruleKey, alerts := range group {
-			if merged[ruleKey] == nil {
-				merged[ruleKey] = alertSet{}
-			}
-			for labels, alert := range alerts {
-				if other, exists := merged[ruleKey][labels]; !exists || alert.ActiveAt.Before(other.ActiveAt) {
-					merged[ruleKey][labels] = alert
-				}
-			}
+	for _, lock := range []*semaphore.Weighted{s.lock, s.tenant.objectSlots} {
+		if err := lock.Acquire(ctx, 1); err != nil {
+			s.isUnreachable.Store(true)
+			return err
 		}
+		defer lock.Release(1)
 	}
-	return merged
-}
-
-func (s *alertStore) holdsStates(alerts groupAlerts) bool {
-	return maps.EqualFunc(s.stored.Rules, alerts, alertSet.hasEqualStates)
-}
-
-// save writes next unless its states are stored, or another node has stored a later evaluation while this one was paused.
-func (s *alertStore) save(ctx context.Context, next storedAlerts, checkCurrent func(context.Context) error) error {
-	if s.hasFailedRead || !s.hasFailedWrite && s.holdsStates(next.Rules) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
-	defer cancel()
-	err := s.replaceObject(ctx, next, checkCurrent)
-	s.isSuperseded = errors.Is(err, document.ErrSuperseded)
-	if s.hasFailedWrite = err != nil; err == nil {
-		s.stored = next
-	}
-	return err
-}
-
-// replaceObject leaves the outcome of a failed PUT to the next evaluation.
-func (s *alertStore) replaceObject(ctx context.Context, next storedAlerts, checkCurrent func(context.Context) error) error {
-	current, etag, err := s.readObject(ctx)
-	switch {
-	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, document.ErrCorrupt):
-	case err != nil:
-		return err
-	case current.Time.After(next.Time) && !current.Time.Equal(s.stored.Time):
-		return document.ErrSuperseded
-	}
-	if err := checkCurrent(ctx); err != nil {
+	changed, etag, err := s.readChange(ctx)
+	if s.isUnreachable.Store(err != nil); err != nil {
 		return err
 	}
-	data, err := alertsCodec.Encode(next, 1)
+	return run(ctx, changed, etag)
+}
+
+// readChange returns the object if another writer has stored it since s.known.
+func (s *alertStore) readChange(ctx context.Context) (*storedAlerts, bucket.ETag, error) {
+	var knownETag bucket.ETag
+	if known := s.known.Load(); known != nil {
+		knownETag = known.etag
+	}
+	data, etag, err := s.tenant.config.Bucket.Get(ctx, s.key, knownETag)
+	var decoded storedAlerts
+	var writerID uint64
 	if err == nil {
-		_, err = s.bucket.PutIf(ctx, s.key, data, etag)
+		decoded, writerID, err = alertsCodec.Decode(data)
 	}
-	return err
+	switch {
+	case errors.Is(err, bucket.ErrNotModified):
+	case errors.Is(err, bucket.ErrNotFound):
+		s.known.Store(&objectSummary{})
+	case errors.Is(err, document.ErrCorrupt):
+		s.tenant.config.Logger.Warn("the stored alerts are corrupt, and will be replaced", "key", s.key, "error", err)
+		s.known.Store(&objectSummary{etag: etag, needsRewrite: true})
+	case err != nil:
+		return nil, "", err
+	case writerID == s.writerID:
+		s.setKnown(decoded, etag)
+	default:
+		s.changeCount.Add(1)
+		return &decoded, etag, nil
+	}
+	return nil, "", nil
+}
+
+func (s *alertStore) setKnown(object storedAlerts, etag bucket.ETag) {
+	s.known.Store(&objectSummary{etag: etag, time: object.Time, alertSummary: object.Rules.summarize()})
+}
+
+// loadChange calls apply if another writer has changed the object, and returns the changeCount that the caller's state then has.
+// After an error the caller continues with the state that it has.
+func (s *alertStore) loadChange(ctx context.Context, apply func(object storedAlerts, isFirstRead bool)) (changeCount int64, _ error) {
+	if changeCount = s.changeCount.Load(); !s.tenant.config.CanReadBucket() {
+		s.isUnreachable.Store(true)
+		return changeCount, errNoBucket
+	}
+	err := s.runExclusively(ctx, alertStoreTimeout, func(_ context.Context, changed *storedAlerts, etag bucket.ETag) error {
+		if changeCount = s.changeCount.Load(); changed != nil {
+			apply(*changed, s.known.Load() == nil)
+			s.setKnown(*changed, etag)
+		}
+		return nil
+	})
+	return changeCount, err
+}
+
+// detectChange updates changeCount, if the bucket answers within timeout.
+func (s *alertStore) detectChange(ctx context.Context, timeout time.Duration) error {
+	return s.runExclusively(ctx, timeout, func(context.Context, *storedAlerts, bucket.ETag) error { return nil })
+}
+
+// needsSave also holds if the object is far larger than state, so that the objects of a tenant are bounded as its alerts are.
+func (s *alertStore) needsSave(state *groupState) bool {
+	known := s.known.Load()
+	return known == nil || known.needsRewrite || known.stateDigest != state.summary.stateDigest || known.size > 2*state.summary.size ||
+		state.summary.hasPending && state.time.Sub(known.time).Abs() >= pendingSaveInterval
+}
+
+// save writes state, unless that is stored or outdated.
+func (s *alertStore) save(ctx context.Context, state *groupState) error {
+	return s.runExclusively(ctx, alertStoreTimeout, func(ctx context.Context, _ *storedAlerts, _ bucket.ETag) error {
+		if state.changeCount != s.changeCount.Load() || !s.needsSave(state) {
+			return nil
+		}
+		if err := s.tenant.checkCurrent(ctx); err != nil {
+			return err
+		}
+		object, uncertain := storedAlerts{state.time, state.alerts}, *s.known.Load()
+		data, err := alertsCodec.Encode(object, s.writerID)
+		if err != nil {
+			return err
+		}
+		uncertain.needsRewrite = true
+		s.known.Store(&uncertain)
+		etag, err := s.tenant.config.Bucket.PutIf(ctx, s.key, data, uncertain.etag)
+		if err == nil {
+			s.setKnown(object, etag)
+		} else if ctx.Err() != nil {
+			s.isUnreachable.Store(true)
+		}
+		return err
+	})
 }

@@ -9,7 +9,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
 	"ringlog/internal/ring"
-	"ringlog/internal/transport"
 )
 
 const (
@@ -98,7 +97,7 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	peers := slices.Collect(maps.Keys(answers))
 	// A ping that fails leaves the answer false.
 	_ = parallel.Runner{}.RunTasks(len(peers), maxParallelRequests, func(index int) (err error) {
-		*answers[peers[index]], err = callPeer[bool](ctx, r, peers[index], transport.MethodCanEvaluateRules, r.config.CanReadBucket())
+		*answers[peers[index]], err = r.askCandidate(ctx, peers[index], r.hasBucketAccessFor(true, bucketRecoveryDelay))
 		return err
 	})
 	isAssigned := map[string]bool{}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,21 +11,23 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
-	"ringlog/internal/parallel"
+	"ringlog/internal/redact"
 	"ringlog/internal/tenant"
-	"ringlog/internal/wait"
 )
 
 const (
 	// tenantLabel keeps one tenant from resolving another's alerts, or writing its series, in a receiver that they share.
 	tenantLabel = "tenant"
 
-	requestTimeout        = 10 * time.Second
-	maxAttemptCount       = 3
-	maxErrorBodyBytes     = 512
-	notificationBatchSize = 256
+	requestTimeout    = 10 * time.Second
+	maxErrorBodyBytes = 512
+
+	// The values of the metric label operation.
+	operationSendAlerts  = "send_alerts"
+	operationSendSamples = "send_samples"
 )
 
 var errUnavailableReceiver = errors.New("the receiver is unavailable")
@@ -46,6 +47,20 @@ func (d Destinations) Validate() error {
 		return fmt.Errorf("--remote-write-url: %w", err)
 	}
 	return nil
+}
+
+func (r *Ruler) getAlertmanagerURLs(tenantID string) []*url.URL {
+	urls, _ := cmp.Or(r.config.GetLimits(tenantID).AlertmanagerURLs, r.config.AlertmanagerURLs).ParseURLs() // Both are validated.
+	return urls
+}
+
+func (r *Ruler) getRemoteWriteURLs(tenantID string) []*url.URL {
+	urls, _ := cmp.Or(r.config.GetLimits(tenantID).RemoteWriteURLs, r.config.RemoteWriteURLs).ParseURLs() // Both are validated.
+	return urls
+}
+
+func containsURL(urls []*url.URL, expected *url.URL) bool {
+	return slices.ContainsFunc(urls, func(listed *url.URL) bool { return listed.String() == expected.String() })
 }
 
 func newHTTPClient() *http.Client {
@@ -71,56 +86,29 @@ func addTenantLabel(labels map[string]string, tenant string) map[string]string {
 	return result
 }
 
-// notification is an alert in version 2 of Alertmanager's API.
-type notification struct {
-	Labels      map[string]string `json:"labels"`
-	Annotations map[string]string `json:"annotations"`
-	StartsAt    time.Time         `json:"startsAt"`
-	EndsAt      time.Time         `json:"endsAt"`
-}
-
-func newNotification(tenant string, alert Alert, endTime time.Time) notification {
-	return notification{addTenantLabel(alert.Labels, tenant), alert.Annotations, alert.ActiveAt, endTime}
-}
-
-func (r *Ruler) sendNotifications(ctx context.Context, tenant string, notifications []notification) error {
-	baseURLs, err := cmp.Or(r.config.GetLimits(tenant).AlertmanagerURLs, r.config.AlertmanagerURLs).ParseURLs()
-	if err != nil {
-		return err
+// deliver posts body once. Its error names endpoint without secrets, and is errUnavailableReceiver if a retry may succeed.
+func (t *tenantRunner) deliver(ctx context.Context, operation string, endpoint *url.URL, header http.Header, body []byte) error {
+	header.Set("X-Scope-OrgID", t.tenant)
+	isTemporary, err := t.postBody(ctx, endpoint, header, body)
+	if ctx.Err() == nil {
+		t.countOutcome(operation, err)
 	}
-	return parallel.Runner{}.RunTasks(len(baseURLs), max(len(baseURLs), 1), func(index int) error {
-		endpoint := baseURLs[index].JoinPath("api/v2/alerts")
-		for batch := range slices.Chunk(notifications, notificationBatchSize) {
-			body, err := json.Marshal(batch)
-			if err != nil {
-				return err
-			}
-			if err := r.deliver(ctx, "send_alerts", tenant, endpoint, http.Header{"Content-Type": {"application/json"}}, body); err != nil {
-				return err
-			}
-		}
+	if err == nil {
 		return nil
-	})
-}
-
-// deliver posts body, and repeats that after a temporary failure. It logs and counts its error, which names endpoint.
-func (r *Ruler) deliver(ctx context.Context, operation, tenant string, endpoint *url.URL, header http.Header, body []byte) error {
-	header.Set("X-Scope-OrgID", tenant)
-	backoff := wait.Backoff{Min: 250 * time.Millisecond, Max: time.Second}
-	isTemporary, err := r.postBody(ctx, endpoint, header, body)
-	for attemptCount := 1; isTemporary && attemptCount < maxAttemptCount && wait.Sleep(ctx, backoff.NextWithJitter()); attemptCount++ {
-		isTemporary, err = r.postBody(ctx, endpoint, header, body)
 	}
-	if ctx.Err() != nil {
-		return ctx.Err()
+	if requestErr, hasURL := errors.AsType[*url.Error](err); hasURL {
+		err = requestErr.Err
 	}
-	r.countOutcome(operation, err)
+	// The body of a response may quote the request.
+	cause := err.Error()
+	if endpoint.RawQuery != "" {
+		cause = strings.ReplaceAll(cause, endpoint.RawQuery, "")
+	}
+	err = fmt.Errorf("POST %s: %s", redact.URL(endpoint.String()), cause)
 	if isTemporary {
-		err = fmt.Errorf("%w: %w", errUnavailableReceiver, err)
+		return fmt.Errorf("%w: %w", errUnavailableReceiver, err)
 	}
-	if err != nil {
-		r.config.Logger.Warn("cannot deliver the result of a rule", "operation", operation, "tenant", tenant, "error", err)
-	}
+	t.config.Logger.Warn("a receiver has refused the result of a rule", "operation", operation, "tenant", t.tenant, "error", err)
 	return err
 }
 
@@ -140,5 +128,5 @@ func (r *Ruler) postBody(ctx context.Context, endpoint *url.URL, header http.Hea
 		return false, nil
 	}
 	isTemporary = response.StatusCode == http.StatusTooManyRequests || response.StatusCode/100 == 5
-	return isTemporary, fmt.Errorf("POST %s: %s: %s", request.URL.Redacted(), response.Status, text)
+	return isTemporary, fmt.Errorf("%s: %s", response.Status, text)
 }

@@ -24,23 +24,26 @@ func TestTakeoverPerformsTheMissedEvaluations(t *testing.T) {
 		}
 		return result, nil
 	}
-	failed, successor := e.newRunner(), e.newRunner()
-	failed.group = Group{Interval: prometheusmodel.Duration(time.Second), Rules: []Rule{{Alert: "A", For: prometheusmodel.Duration(2 * time.Second)}}}
-	successor.group = failed.group
+	group := Group{Interval: prometheusmodel.Duration(time.Second), Rules: []Rule{{Alert: "A", For: prometheusmodel.Duration(2 * time.Second)}}}
+	failed, successor := e.newRunnerOfGroup(e.newRunner().tenantRunner, group), e.newRunnerOfGroup(e.newRunner().tenantRunner, group)
 	failed.evaluateGroup(t.Context(), startTime.Add(20*time.Second))
-	successor.catchUp(t.Context(), startTime.Add(25*time.Second))
+	require.NoError(t, failed.store.save(t.Context(), failed.published.Load()))
+	e.now.Store(new(startTime.Add(25 * time.Second)))
+	for range 10 {
+		successor.advance(t.Context())
+	}
 	require.Equal(t, []int{20, 21, 22, 23, 24, 25}, seconds)
-	require.Equal(t, []int{20, 23}, []int{e.notifications[0].StartsAt.Second(), e.notifications[0].EndsAt.Second()})
+	notifications := successor.listNotifications(successor.published.Load())
+	require.Equal(t, []int{22, 23}, []int{notifications[0].StartsAt.Second(), notifications[0].EndsAt.Second()})
 }
 
 func TestFailedReadAtATakeoverDoesNotResetFor(t *testing.T) {
 	e := newTestEvaluator(t)
 	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 0, "a"))
-	successor := e.newRunner()
-	successor.store.bucket = unreadableBucket{e.ruler.config.Bucket}
-	runQuery := e.ruler.config.Query
+	successor, store, runQuery := e.newRunner(), e.ruler.config.Bucket, e.ruler.config.Query
+	e.ruler.config.Bucket = unreadableBucket{store}
 	e.ruler.config.Query = func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error) {
-		successor.store.bucket = e.ruler.config.Bucket // Only the read before the evaluation fails.
+		e.ruler.config.Bucket = store // Only the read before the evaluation fails.
 		return runQuery(ctx, tenant, expression, instant)
 	}
 	require.Equal(t, "ok pending", e.evaluate(successor, 1, "a", "b"))
@@ -51,18 +54,18 @@ func TestFailedReadAtATakeoverDoesNotResetFor(t *testing.T) {
 func TestUnchangedAlertsCostNoBucketRequest(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
-	e.evaluate(runner, 0, "a")
-	runner.store.bucket = unreadableBucket{}
-	require.Equal(t, "ok pending", e.evaluate(runner, 1, "a"))
-	require.Equal(t, false, runner.store.hasFailedRead || runner.store.hasFailedWrite)
+	e.evaluateUntilFiring(runner)
+	e.ruler.config.Bucket = unreadableBucket{}
+	require.Equal(t, "ok firing 7", e.evaluate(runner, 3, "a"))
+	require.Equal(t, false, runner.store.isUnreachable.Load())
 }
 
 func TestCorruptAlertsAreReplaced(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
 	require.Equal(t, nil, e.ruler.config.Bucket.Put(t.Context(), runner.store.key, []byte("corrupt")))
-	require.Equal(t, "ok pending", e.evaluate(runner, 0, "a"))
-	require.Equal(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
+	e.evaluateUntilFiring(runner)
+	require.Equal(t, "ok firing 7", e.evaluate(e.newRunner(), 3, "a"))
 }
 
 func TestReceiverOfATenantReplacesTheNodesAndIsNotFollowedToAnother(t *testing.T) {
@@ -76,47 +79,73 @@ func TestReceiverOfATenantReplacesTheNodesAndIsNotFollowedToAnother(t *testing.T
 	e.limits.AlertmanagerURLs = tenant.URLList(server.URL)
 	runner := e.newRunner()
 	e.evaluate(runner, 0, "a")
+	e.evaluate(runner, 1, "a")
 	require.Equal(t, "ok firing", e.evaluate(runner, 2, "a"))
 	require.Equal(t, 1, requestCount.Load())
 }
 
 func TestPausedEvaluationDoesNotResetFor(t *testing.T) {
 	e := newTestEvaluator(t)
-	paused := e.newRunner()
+	paused, successor := e.newRunner(), e.newRunner()
 	e.evaluate(paused, 0)
-	e.evaluate(e.newRunner(), 2, "b")
+	e.evaluate(successor, 2, "b")
+	e.evaluate(successor, 3, "b")
 	e.evaluate(paused, 1, "a")
 	require.Equal(t, "ok firing 8", e.evaluate(e.newRunner(), 4, "b"))
-	require.Equal(t, "ok firing 6", e.evaluate(paused, 2, "b"))
+	require.Equal(t, "ok firing 9", e.evaluate(paused, 5, "b"))
 }
 
-func TestEvaluatorWithOutdatedRulesDoesNotResetFor(t *testing.T) {
+func TestEvaluatorWithFailedQueriesSendsNoAlertThatItsSuccessorHasResolved(t *testing.T) {
 	e := newTestEvaluator(t)
-	outdated, successor := e.newRunner(), e.newRunner()
-	outdated.group.Rules[0].Alert = "Previous"
-	require.Equal(t, nil, e.ruler.setGroup(t.Context(), "acme", "shop", successor.group))
-	e.evaluate(successor, 0, "a")
-	outdated.evaluateGroup(t.Context(), startTime.Add(time.Minute))
-	require.Equal(t, 1, len(outdated.reloadSignal))
-	require.Equal(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
+	isolated, successor := e.newRunner(), e.newRunner()
+	e.evaluateUntilFiring(isolated)
+	e.queryErr = context.DeadlineExceeded
+	require.Equal(t, "err firing 7", e.evaluate(isolated, 3))
+	e.queryErr = nil
+	require.Equal(t, "err inactive 3", e.evaluate(successor, 3, "b", "c", "d"))
+	state, err := isolated.getConfirmedState(t.Context())
+	require.Equal(t, []any{true, nil}, []any{state == nil, err})
+}
 
-	require.Equal(t, nil, e.ruler.setGroup(t.Context(), "acme", "shop", outdated.group))
-	require.Equal(t, "ok pending", e.evaluate(outdated, 3, "a"))
+func TestEvaluatorWithOutdatedRulesReadsThemBeforeItEvaluates(t *testing.T) {
+	e := newTestEvaluator(t)
+	group := require.Value(parseTestGroup(exampleGroup))
+	group.Rules[0].Alert = "Previous"
+	outdated := e.newRunnerOfGroup(e.newRunner().tenantRunner, group)
+	e.evaluate(e.newRunner(), 0, "a")
+	outdated.loadAlerts(t.Context())
+	require.Equal(t, 1, len(outdated.reloadSignal))
+	edited := e.newRunner()
+	edited.groupResources = outdated.groupResources
+	e.evaluate(edited, 1, "a")
+	require.Equal(t, "ok firing 6", e.evaluate(edited, 2, "a"))
 }
 
 func TestNodeWithoutTheBucketHandsOverToOneWithIt(t *testing.T) {
 	e := newTestEvaluator(t)
 	e.ruler.config.CheckReadiness, e.ruler.config.CanReadBucket = func() error { return nil }, func() bool { return false }
+	e.ruler.bucketAccess.Store(&bucketAccess{})
 	e.ruler.hasListing.Store(true)
 	e.ruler.hasAssignments.Store(true)
 	runner := e.newRunner()
-	e.evaluate(runner, 0, "a")
-	e.evaluate(runner, 2, "a")
-	e.queryErr = context.DeadlineExceeded
-	for index, expected := range []string{"err firing 7", "err firing"} {
+	e.evaluateUntilFiring(runner)
+	for index, expected := range []string{"ok firing 7", "ok firing"} {
 		canCallerReadBucket := index == 1
 		canEvaluate, err := e.ruler.serveCanEvaluate(t.Context(), canCallerReadBucket)
 		require.Equal(t, []any{!canCallerReadBucket, nil}, []any{canEvaluate, err})
-		require.Equal(t, expected, e.evaluate(runner, 3+index))
+		require.Equal(t, expected, e.evaluate(runner, 3+index, "a"))
 	}
+}
+
+func TestOutageOfTheBucketCausesNoHandover(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		c.storeGroup(newTestGroup(0))
+		for range 20 {
+			for _, isOn := range []bool{true, false} {
+				time.Sleep(30*time.Second + 170*time.Millisecond)
+				c.listFaults(c.nodes[0])["outage of the bucket"](isOn)
+			}
+		}
+		require.Equal(c.t, nil, c.nodes[0].ruler.Load().handoverTime.Load())
+	})
 }

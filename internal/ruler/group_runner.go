@@ -1,51 +1,80 @@
 package ruler
 
 import (
-	"cmp"
 	"context"
 	"maps"
-	"reflect"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"ringlog/internal/logql"
-	"ringlog/internal/memory"
-	"ringlog/internal/recovery"
-	"ringlog/internal/sched/checkpoint"
-	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
 
-// resendInterval is how often unchanged firing alerts are sent. Alertmanager resolves an alert that has missed
-// missedSendCount sends, so a failover has that long.
-const (
-	resendInterval  = time.Minute
-	missedSendCount = 4
-)
+// catchUpWindow is the age up to which missed evaluations are performed. It exceeds the duration of a takeover.
+const catchUpWindow = 30 * time.Second
 
 type groupID struct{ namespace, name string }
 
-// groupRunner evaluates one version of a group.
+// groupRunner evaluates one version of a group. Its workers store and send the latest result, so that no evaluation waits for them.
 type groupRunner struct {
 	*tenantRunner
-	id    groupID
-	group Group
-	store *alertStore
-	last  atomic.Pointer[evaluation]
-	// needsCatchUp is set if a failed node may have missed the last evaluations.
+	*groupResources
+	id       groupID
+	group    Group
+	ruleKeys []string
+	workers  workerPool
+	// published is the input of the workers. It is nil before the first evaluation.
+	published atomic.Pointer[groupState]
+	last      atomic.Pointer[evaluation]
+	// needsLoad makes the next evaluation read the stored alerts first.
+	needsLoad atomic.Bool
+	// changeSignal is notified when a worker finds that published is outdated.
+	changeSignal wait.Signal
+
+	// The following fields belong to the goroutine of run.
+
+	// needsCatchUp is set if no other node has performed the evaluations since state.time.
 	needsCatchUp bool
 	// startTime is when the latest evaluation began, which may be long after it was due.
 	startTime time.Time
-	// groupAlertBytes is the size of the alerts, including those of an evaluation in progress.
-	groupAlertBytes int
-	// sent holds the alerts of the last evaluation, at sendTime, that were delivered.
-	sent     groupAlerts
-	sendTime time.Time
+	// unpublishedDuration is the time in evaluations since the last publishState.
+	unpublishedDuration time.Duration
+	// durations are those of the last two evaluations.
+	durations [2]time.Duration
 	// stop ends run and waits for it.
 	stop func()
+}
+
+// groupResources is what the runner of a group's next version takes over. It belongs to the goroutine of run, except for store.
+type groupResources struct {
+	store                         *alertStore
+	state                         groupState
+	alertMemory, resolutionMemory allocation
+	sampleQueues                  map[string]*sampleQueue
+}
+
+func (t *tenantRunner) newGroupResources(id groupID) *groupResources {
+	return &groupResources{
+		store: newAlertStore(t, id), sampleQueues: map[string]*sampleQueue{},
+		alertMemory: allocation{account: &t.alertAccount}, resolutionMemory: allocation{account: &t.resolutionAccount},
+	}
+}
+
+func (r *groupResources) releaseMemory() {
+	r.alertMemory.setSize(0)
+	r.resolutionMemory.setSize(0)
+	r.dropSamples()
+}
+
+func (t *tenantRunner) newGroupRunner(id groupID, group Group, resources *groupResources) *groupRunner {
+	g := &groupRunner{tenantRunner: t, groupResources: resources, id: id, group: group, ruleKeys: getRuleKeys(group.Rules), changeSignal: wait.NewSignal()}
+	g.workers.logger = t.config.Logger.With("tenant", t.tenant, "namespace", id.namespace, "group", id.name)
+	g.workers.signals = map[workerID]wait.Signal{}
+	g.last.Store(&evaluation{alerts: resources.state.alerts, outcomes: make([]ruleOutcome, len(group.Rules))})
+	g.needsLoad.Store(true)
+	return g
 }
 
 // getEvaluationTime returns the last scheduled time up to now. The schedule is the same on every node, and its phase
@@ -56,213 +85,161 @@ func (g *groupRunner) getEvaluationTime(now time.Time) time.Time {
 	return now.Add(-phase).Truncate(interval).Add(phase).UTC()
 }
 
-// run begins with the evaluation that was due last.
+// getFollowingTime returns the first scheduled time after instant.
+func (g *groupRunner) getFollowingTime(instant time.Time) time.Time {
+	return g.getEvaluationTime(instant).Add(g.group.getInterval())
+}
+
+// getOverloadDuration returns the duration of an evaluation if the last two have exceeded the interval, and otherwise 0. Such a
+// group could never catch up.
+func (g *groupRunner) getOverloadDuration() time.Duration {
+	if duration := min(g.durations[0], g.durations[1]); duration > g.group.getInterval() {
+		return duration
+	}
+	return 0
+}
+
+// getUnevaluatedDuration returns the part of the time from state.time to evaluationTime that no evaluation covers.
+func (g *groupRunner) getUnevaluatedDuration(evaluationTime time.Time) time.Duration {
+	return max(evaluationTime.Sub(g.state.time)-g.group.getInterval()-g.getOverloadDuration(), 0)
+}
+
+// getNextTime returns the time of the next evaluation, which precedes state.time only after a correction of the clock.
+func (g *groupRunner) getNextTime(now time.Time) (_ time.Time, isDue bool) {
+	latest, previous := g.getEvaluationTime(now), g.state.time
+	switch {
+	case previous.Sub(now) > catchUpWindow:
+		return latest, true
+	case !latest.After(previous):
+		return previous, g.published.Load() == nil
+	case !g.needsCatchUp && !g.state.summary.hasPending || g.getOverloadDuration() > 0:
+		return latest, true
+	}
+	start := slices.MaxFunc([]time.Time{previous, now.Add(-catchUpWindow)}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{latest, g.getFollowingTime(start)}, time.Time.Compare), true
+}
+
 func (g *groupRunner) run(ctx context.Context) {
-	interval := g.group.getInterval()
-	if g.needsCatchUp {
-		g.catchUp(ctx, g.config.Clock.Now())
+	defer g.workers.tasks.Wait()
+	for _, queue := range g.sampleQueues {
+		g.wakeSampleSender(ctx, queue)
 	}
-	for {
-		evaluationTime, lastTime := g.getEvaluationTime(g.config.Clock.Now()), g.last.Load().time
-		if g.config.Clock.WaitUntilTrusted(ctx) == nil && !evaluationTime.Equal(lastTime) {
-			if missedCount := evaluationTime.Sub(lastTime)/interval - 1; missedCount > 0 && !lastTime.IsZero() {
-				g.operations.WithLabelValues("evaluate", "missed").Add(float64(missedCount) * float64(len(g.group.Rules)))
-			}
-			g.evaluateGroup(ctx, evaluationTime)
-		}
-		if !wait.Sleep(ctx, min(evaluationTime.Sub(g.config.Clock.Now()), 0)+interval) {
-			return
+	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, g.changeSignal); {
+		if delay = minInterval; g.config.Clock.WaitUntilTrusted(ctx) == nil {
+			g.advance(ctx)
+			// A group with a long interval still drops old resolutions, and finds new receivers.
+			delay = min(g.getFollowingTime(g.state.time).Sub(g.config.Clock.Now()), resendInterval)
 		}
 	}
 }
 
-// catchUp performs the evaluations that were due during a takeover that ends at now. Otherwise a rule with a short range
-// would never see the lines of that time.
-func (g *groupRunner) catchUp(ctx context.Context, now time.Time) {
-	initial := *g.last.Load()
-	initial.alerts = g.loadAlerts(ctx)
-	g.last.Store(&initial)
-	interval := g.group.getInterval()
-	for due := g.getEvaluationTime(now.Add(-takeoverTimeout)).Add(interval); !due.After(now); due = due.Add(interval) {
-		if due.After(g.store.stored.Time) && !g.store.hasFailedRead && ctx.Err() == nil {
-			g.evaluateGroup(ctx, due)
+// advance performs the next evaluation if one is due.
+func (g *groupRunner) advance(ctx context.Context) {
+	evaluationTime, isDue := g.getNextTime(g.config.Clock.Now())
+	// A node that was paused may have missed an announcement.
+	if g.published.Load() != nil && g.config.Clock.Now().Sub(g.getFollowingTime(g.state.time)) > callTimeout {
+		g.invalidateRules()
+	}
+	if isDue && (g.needsLoad.Swap(false) || g.getUnevaluatedDuration(evaluationTime) > 0) {
+		g.state.isUnverified = true
+	}
+	// While the bucket does not answer, only a worker waits for it.
+	if g.state.changeCount != g.store.changeCount.Load() || isDue && g.state.isUnverified && !g.store.isUnreachable.Load() {
+		g.loadAlerts(ctx)
+		evaluationTime, isDue = g.getNextTime(g.config.Clock.Now())
+	}
+	switch {
+	case ctx.Err() != nil:
+	case isDue:
+		g.evaluateGroup(ctx, evaluationTime)
+	default:
+		if len(g.state.resolutions) > 0 {
+			g.setAlerts(g.state.alerts, g.state.time)
 		}
+		g.publishState(ctx)
+		g.last.Store(&evaluation{g.state.time, g.state.alerts, g.last.Load().outcomes})
 	}
 }
 
-func (g *groupRunner) loadAlerts(ctx context.Context) groupAlerts {
-	alerts, err := g.store.load(ctx, g.last.Load().alerts)
-	g.logFailure(ctx, "cannot read the stored alerts", err)
-	g.setAlertBytes(alerts.measureBytes())
-	return alerts
-}
-
-// evaluateGroup sends the alerts before it evaluates a recording rule, so that the remote-write receiver cannot delay them.
-// No rule can read the result of another.
-func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Time) {
-	g.startTime = time.Now()
-	previous := *g.last.Load()
-	if !previous.hasCurrentAlerts || evaluationTime.Sub(previous.time) != g.group.getInterval() || g.store.hasFailedRead || g.store.isSuperseded {
-		previous.alerts = g.loadAlerts(ctx)
-		g.last.Store(&previous)
-		if g.hasOutdatedRules(ctx, previous.alerts) {
-			g.reloadSignal.Notify()
-			return
+// loadAlerts takes in what another node has stored.
+func (g *groupRunner) loadAlerts(ctx context.Context) {
+	changeCount, err := g.store.loadChange(ctx, func(object storedAlerts, isFirstRead bool) {
+		if !object.Time.IsZero() {
+			g.adoptAlerts(object)
+		} else if !isFirstRead {
+			// The group was deleted and created again.
+			g.state = groupState{time: g.state.time}
+			g.setAlerts(nil, g.state.time)
 		}
-	}
-	next := &evaluation{time: evaluationTime, alerts: groupAlerts{}, outcomes: make([]ruleOutcome, len(g.group.Rules)), hasCurrentAlerts: true}
-	resolved := g.evaluateAlertingRules(ctx, previous.alerts, next)
-	if ctx.Err() != nil || !g.isActive(g.tenant) || g.hasOtherOwner() {
-		return
-	}
-	g.setAlertBytes(next.alerts.measureBytes())
-	var deliveries sync.WaitGroup
-	deliveries.Go(func() { g.notify(ctx, next, resolved) })
-	g.logFailure(ctx, "cannot store the alerts", g.store.save(ctx, storedAlerts{evaluationTime, next.alerts}, g.checkCurrent))
-	g.evaluateRecordingRules(ctx, next)
-	g.last.Store(next)
-	deliveries.Wait()
-}
-
-// hasOutdatedRules reports whether alerts has a rule of an edit that this node has missed. An evaluation would drop its alerts.
-func (g *groupRunner) hasOutdatedRules(ctx context.Context, alerts groupAlerts) bool {
-	unknown := maps.Clone(alerts)
-	for _, key := range getRuleKeys(g.group.Rules) {
-		delete(unknown, key)
-	}
-	if len(unknown) == 0 || g.store.hasFailedRead {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
-	defer cancel()
-	namespaces, err := g.readRules(ctx, g.tenant)
-	stored, _ := namespaces.findGroup(g.id.namespace, g.id.name) // A deleted group differs too.
-	return err == nil && !reflect.DeepEqual(stored, g.group)
-}
-
-// evaluateAlertingRules fills next, and returns the firing alerts that have ended.
-func (g *groupRunner) evaluateAlertingRules(ctx context.Context, previous groupAlerts, next *evaluation) (resolved []Alert) {
-	for index, key := range getRuleKeys(g.group.Rules) {
-		rule := g.group.Rules[index]
-		if rule.Alert == "" || ctx.Err() != nil {
-			continue
-		}
-		// A rule that fails keeps its alerts.
-		alerts := previous[key]
-		next.outcomes[index] = g.evaluateRule(ctx, rule, next.time, func(series []logql.Series) error {
-			advanced, ended, err := g.advanceRule(ctx, rule, alerts, series, next.time)
-			if err == nil {
-				alerts, resolved = advanced, append(resolved, ended...)
-			}
-			return err
-		})
-		next.hasCurrentAlerts = next.hasCurrentAlerts && next.outcomes[index].err == nil
-		if len(alerts) > 0 {
-			next.alerts[key] = alerts
-		}
-	}
-	return resolved
-}
-
-// evaluateRecordingRules waits for the timeouts of an unavailable receiver only once.
-func (g *groupRunner) evaluateRecordingRules(ctx context.Context, next *evaluation) {
-	writer := g.newRemoteWriter(g.tenant)
-	for index, rule := range g.group.Rules {
-		if rule.Record != "" && ctx.Err() == nil {
-			next.outcomes[index] = g.evaluateRule(ctx, rule, next.time, func(series []logql.Series) error {
-				return writer.recordSeries(ctx, rule, series)
-			})
-		}
-	}
-}
-
-// evaluateRule calls apply with the result of the rule's query, whose memory is reserved until apply returns.
-func (g *groupRunner) evaluateRule(ctx context.Context, rule Rule, evaluationTime time.Time, apply func([]logql.Series) error,
-) (outcome ruleOutcome) {
-	defer func(startTime time.Time) {
-		outcome.duration = time.Since(startTime)
-		if ctx.Err() == nil {
-			g.countOutcome("evaluate", outcome.err)
-		}
-	}(time.Now())
-	defer recovery.RecoverTo(&outcome.err)
-	queryCtx, releaseMemory := memory.WithResponseScope(ctx)
-	defer releaseMemory()
-	series, err := g.querySeries(queryCtx, rule, evaluationTime)
-	if err := cmp.Or(err, g.group.checkSeriesCount(len(series))); err != nil {
-		return ruleOutcome{err: err}
-	}
-	return ruleOutcome{err: apply(series)}
-}
-
-func (g *groupRunner) setAlertBytes(size int) {
-	if growth := int64(size - g.groupAlertBytes); growth != 0 {
-		g.tenantAlertBytes.Add(growth)
-		g.nodeAlertBytes.Add(growth)
-		g.config.Memory.AddUnreservedBytes(growth)
-	}
-	g.groupAlertBytes = size
-}
-
-// advanceRule returns the result of advanceAlerts within the memory that the tenant's other alerts leave.
-func (g *groupRunner) advanceRule(ctx context.Context, rule Rule, previous alertSet, series []logql.Series, evaluationTime time.Time,
-) (next alertSet, resolved []Alert, err error) {
-	if err := g.alertLock.Acquire(ctx, 1); err != nil {
-		return nil, nil, err
-	}
-	defer g.alertLock.Release(1)
-	err = g.config.Scheduler.Run(ctx, getSlotRequest(g.tenant), func(yield func() error) error {
-		previousBytes := previous.measureBytes()
-		maxBytes := previousBytes + g.getFreeAlertBytes()
-		present, err := buildAlerts(rule, series, maxBytes, checkpoint.NewCounter(yield))
-		if err != nil {
-			return err
-		}
-		next, resolved = advanceAlerts(rule, previous, present, evaluationTime, maxBytes)
-		g.setAlertBytes(g.groupAlertBytes - previousBytes + next.measureBytes())
-		return nil
 	})
-	return next, resolved, err
+	if g.state.changeCount, g.state.isUnverified = changeCount, err != nil; err != nil && ctx.Err() == nil {
+		g.workers.logger.Warn("cannot read the stored alerts", "error", err)
+	}
+	g.refreshRules(ctx)
 }
 
-// querySeries repeats a refused query for up to half of the interval.
-func (g *groupRunner) querySeries(ctx context.Context, rule Rule, evaluationTime time.Time) ([]logql.Series, error) {
-	deadline := g.startTime.Add(g.group.getInterval() / 2)
-	backoff := wait.Backoff{Min: time.Second, Max: 8 * time.Second}
-	for {
-		result, err := g.config.Query(ctx, g.tenant, rule.Expression, evaluationTime.Add(-time.Duration(g.group.QueryOffset)))
-		isRetryable := err != nil && (status.GetCode(err) == status.RateLimited || status.GetCode(err) == status.Unavailable)
-		if !isRetryable || time.Now().After(deadline) || !wait.Sleep(ctx, backoff.NextWithJitter()) {
-			return result.Series, err
+func (g *groupRunner) adoptAlerts(object storedAlerts) {
+	alerts, stateTime := g.mergeStored(object)
+	// An evaluation would drop the alerts of a rule whose edit this node has missed.
+	if slices.ContainsFunc(slices.Collect(maps.Keys(alerts)), func(key string) bool { return !slices.Contains(g.ruleKeys, key) }) {
+		g.invalidateRules()
+	}
+	maxBytes := g.alertMemory.size + g.alertMemory.getFreeBytes()
+	if alerts.summarize().size > maxBytes {
+		alerts = alerts.omitAnnotations()
+	}
+	if alerts.summarize().size <= maxBytes {
+		g.setAlerts(alerts, stateTime)
+		// The other node may have stopped before the end of an alert that it has sent.
+		g.state.resolutions = g.advanceResolutions(object.Rules, alerts, stateTime)
+	}
+}
+
+// setAlerts advances state to alerts, and adds a resolution for each one that has stopped firing.
+func (g *groupRunner) setAlerts(alerts groupAlerts, stateTime time.Time) {
+	g.state.resolutions = g.advanceResolutions(g.state.alerts, alerts, stateTime)
+	g.state.time, g.state.alerts, g.state.summary = stateTime, alerts, alerts.summarize()
+	g.alertMemory.setSize(g.state.summary.size)
+}
+
+func (g *groupRunner) publishState(ctx context.Context) {
+	state := g.state
+	g.unpublishedDuration = 0
+	g.published.Store(&state)
+	if g.needsSave(&state) || g.store.isUnreachable.Load() {
+		g.workers.wakeWorker(ctx, workerID{operation: "store_alerts"}, g.saveAlerts)
+	}
+	if state.getNotificationDigest() != 0 {
+		for _, baseURL := range g.getAlertmanagerURLs(g.tenant) {
+			sender := &alertSender{groupRunner: g, baseURL: baseURL}
+			g.workers.wakeWorker(ctx, workerID{operationSendAlerts, baseURL.String()}, sender.sendAlerts)
 		}
 	}
 }
 
-func (g *groupRunner) notify(ctx context.Context, current *evaluation, resolved []Alert) {
-	isUnchanged := maps.EqualFunc(g.sent, current.alerts, alertSet.hasEqualStates) && len(resolved) == 0
-	if isUnchanged && current.time.Sub(g.sendTime).Abs() < resendInterval || !current.hasCurrentAlerts && g.hasHandedOver() {
-		return
-	}
-	var notifications []notification
-	for _, alert := range resolved {
-		notifications = append(notifications, newNotification(g.tenant, alert, current.time))
-	}
-	expiry := current.time.Add(missedSendCount * max(resendInterval, g.group.getInterval()))
-	for _, alerts := range current.alerts {
-		for _, alert := range alerts {
-			if alert.State == stateFiring {
-				notifications = append(notifications, newNotification(g.tenant, alert, expiry))
-			}
-		}
-	}
-	if g.sendNotifications(ctx, g.tenant, notifications) == nil {
-		g.sent = current.alerts
-		g.sendTime = current.time
-	}
+// needsSave is false if all queries have failed: the state would hide those evaluations from a node that can perform them.
+func (g *groupRunner) needsSave(state *groupState) bool {
+	return (!state.hasFailedQuery || len(state.evaluatedSince) > 0) && g.store.needsSave(state)
 }
 
-func (g *groupRunner) logFailure(ctx context.Context, message string, err error) {
-	if err != nil && ctx.Err() == nil {
-		g.config.Logger.Warn(message, "tenant", g.tenant, "namespace", g.id.namespace, "group", g.id.name, "error", err)
+func (g *groupRunner) saveAlerts(ctx context.Context) (_ time.Duration, err error) {
+	state := g.published.Load()
+	if !g.config.CanReadBucket() {
+		return 0, errNoBucket
+	} else if g.needsSave(state) {
+		err = g.store.save(ctx, state)
+	} else if g.store.isUnreachable.Load() {
+		err = g.store.detectChange(ctx, alertStoreTimeout)
 	}
+	g.isOutdated(state)
+	return noRepetition, err
+}
+
+// isOutdated reports whether state lacks a change of the stored alerts, and then makes run load it.
+func (g *groupRunner) isOutdated(state *groupState) bool {
+	isOutdated := state.changeCount != g.store.changeCount.Load()
+	if isOutdated {
+		g.changeSignal.Notify()
+	}
+	return isOutdated
 }

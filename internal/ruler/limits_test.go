@@ -8,7 +8,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -18,6 +20,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/require"
+	"ringlog/internal/sched"
 	"ringlog/internal/tenant"
 )
 
@@ -32,23 +35,27 @@ func newNumberedSeries(prefix string, count int) (series []logql.Series) {
 func TestAlertsOfATenantStayWithinTheLimit(t *testing.T) {
 	for name, groupCount := range map[string]int{"keep_firing_for": 1, "concurrent groups": 8} {
 		t.Run(name, func(t *testing.T) {
-			tenant := newTenantRunner(newTestEvaluator(t).ruler, "acme")
+			e := newTestEvaluator(t)
+			tenant := e.newRunner().tenantRunner
 			tenant.config.AlertmanagerURLs = ""
 			var queries sync.WaitGroup
+			var remainingCount atomic.Int64
 			tenant.config.Query = func(_ context.Context, _, _ string, instant time.Time) (logql.Result, error) {
-				queries.Done()
-				queries.Wait()
+				// A group repeats its query if it has waited too long for another.
+				if remainingCount.Add(-1) >= 0 {
+					queries.Done()
+					queries.Wait()
+				}
 				return logql.Result{Series: newNumberedSeries(instant.String()+strings.Repeat("x", maxTenantAlertBytes/32), 10)}, nil
 			}
 			var runners []*groupRunner
 			for index := range groupCount {
-				id := groupID{"shop", strconv.Itoa(index)}
-				group := Group{Rules: []Rule{{Alert: "A", KeepFiringFor: prometheusmodel.Duration(time.Hour)}}}
-				runners = append(runners, &groupRunner{tenantRunner: tenant, id: id, group: group, store: newAlertStore(tenant.config.Bucket, "acme", id)})
-				runners[index].last.Store(&evaluation{})
+				group := Group{Name: strconv.Itoa(index), Rules: []Rule{{Alert: "A", KeepFiringFor: prometheusmodel.Duration(time.Hour)}}}
+				runners = append(runners, e.newRunnerOfGroup(tenant, group))
 			}
 			for minute := range 5 {
 				queries.Add(groupCount)
+				remainingCount.Store(int64(groupCount))
 				var evaluations sync.WaitGroup
 				for _, runner := range runners {
 					evaluations.Go(func() { runner.evaluateGroup(t.Context(), startTime.Add(time.Duration(minute)*time.Minute)) })
@@ -56,7 +63,7 @@ func TestAlertsOfATenantStayWithinTheLimit(t *testing.T) {
 				evaluations.Wait()
 				var size, healthyCount int
 				for _, runner := range runners {
-					size += runner.last.Load().alerts.measureBytes()
+					size += runner.last.Load().alerts.summarize().size
 					if runner.last.Load().outcomes[0].err == nil {
 						healthyCount++
 					}
@@ -64,7 +71,7 @@ func TestAlertsOfATenantStayWithinTheLimit(t *testing.T) {
 				if size > maxTenantAlertBytes {
 					t.Fatalf("minute %d: the alerts have %d bytes; the limit is %d", minute, size, maxTenantAlertBytes)
 				}
-				require.Equal(t, int64(size), tenant.tenantAlertBytes.Load())
+				require.Equal(t, int64(size), tenant.alertAccount.usedBytes.Load())
 				require.Equal(t, min(groupCount, 3), healthyCount)
 			}
 		})
@@ -81,7 +88,7 @@ func TestAlertsOfAllTenantsShareAQuota(t *testing.T) {
 	e.ruler.runners.Store(&runners)
 	largePod := strings.Repeat("x", 64<<10)
 	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 0, largePod))
-	require.Equal(t, true, e.ruler.nodeAlertBytes.Swap(16<<20) > int64(len(largePod)))
+	require.Equal(t, true, e.ruler.alertQuota.usedBytes.Swap(16<<20) > int64(len(largePod)))
 	runner := e.newRunner()
 	require.Equal(t, "ok inactive", e.evaluate(runner, 1))
 	require.Equal(t, "err inactive", e.evaluate(runner, 2, largePod))
@@ -101,8 +108,81 @@ func TestWriteRequestsAreBoundedByBytes(t *testing.T) {
 		receivedCount += strings.Count(string(message), rule.Record)
 	}))
 	defer server.Close()
-	ruler := newTestEvaluator(t).ruler
-	ruler.config.RemoteWriteURLs = tenant.URLList(server.URL)
-	require.Equal(t, nil, ruler.newRemoteWriter("acme").recordSeries(t.Context(), rule, newNumberedSeries("", seriesCount)))
+	runner := newTestEvaluator(t).newRunner()
+	runner.config.RemoteWriteURLs, runner.config.Query = tenant.URLList(server.URL), newConstantQuery(seriesCount)
+	runner.startTime, runner.group.Limit = time.Now(), 0
+	require.Equal(t, nil, runner.evaluateRecordingRule(t.Context(), rule, startTime).err)
+	runner.workers.tasks.Wait()
 	require.Equal(t, seriesCount, receivedCount)
+}
+
+func newConstantQuery(seriesCount int) func(context.Context, string, string, time.Time) (logql.Result, error) {
+	return func(context.Context, string, string, time.Time) (logql.Result, error) {
+		return logql.Result{Series: newNumberedSeries("", seriesCount)}, nil
+	}
+}
+
+func TestQueuedSamplesStayWithinTheLimit(t *testing.T) {
+	dropCount, failureCount := 0, new(atomic.Int64)
+	queue := sampleQueue{account: &account{quota: &newTestEvaluator(t).ruler.sampleQuota}, countDrop: func() { dropCount++ }}
+	for range 10 {
+		queue.addRequest(&sampleRequest{body: make([]byte, maxAccountBytes/4), startTime: time.Now(), failureCount: failureCount})
+	}
+	require.Equal(t, []int{3, 7, 7}, []int{len(queue.requests), dropCount, int(failureCount.Load())})
+	queue.dropAll()
+	require.Equal(t, 0, queue.account.quota.usedBytes.Load())
+}
+
+func TestStoredAlertsShrinkWithTheAlerts(t *testing.T) {
+	e := newTestEvaluator(t)
+	runner := e.newRunner()
+	runner.group.Rules[0].Annotations = map[string]string{"long": strings.Repeat("x", 10_000)}
+	e.evaluateUntilFiring(runner)
+	runner.group.Rules[0].Annotations = nil
+	e.evaluate(runner, 3, "a")
+	require.Equal(t, 0, e.countObjectsWithText("xxxx"))
+}
+
+func TestLoadedAlertsStayWithinTheLimit(t *testing.T) {
+	e := newTestEvaluator(t)
+	previous, successor := e.newRunner(), e.newRunner()
+	previous.group.Rules[0].Annotations = map[string]string{"long": strings.Repeat("<", 10_000)}
+	e.evaluateUntilFiring(previous)
+	successor.alertAccount.addBytes(maxAccountBytes - 20_000)
+	successor.loadAlerts(t.Context())
+	require.Equal(t, true, successor.alertMemory.size > 0 && successor.alertMemory.size < 10_000)
+}
+
+func TestSlowTemplatesFailAtTheQueryTimeout(t *testing.T) {
+	runner := newTestEvaluator(t).newRunner()
+	runner.config.Query, runner.config.QueryTimeout, runner.group.Limit = newConstantQuery(1000), time.Millisecond, 0
+	_, outcome := runner.evaluateAlertingRule(t.Context(), Rule{Alert: "A", Annotations: map[string]string{"a": "{{range 10000}}{{end}}"}}, nil, startTime)
+	require.ErrorContains(t, outcome.err, "exceed the query timeout")
+}
+
+func TestGroupThatWaitsForAnotherHoldsNoReservation(t *testing.T) {
+	for _, seriesCount := range []int{1, 1000} {
+		runner := newTestEvaluator(t).newRunner()
+		synctest.Test(t, func(t *testing.T) {
+			manager := memory.NewManager(256 << 20)
+			defer manager.Close()
+			runner.config.Scheduler = sched.New(1)
+			runner.config.Query = func(ctx context.Context, tenant, _ string, _ time.Time) (logql.Result, error) {
+				reservation, err := manager.Reserve(ctx, memory.Request{Class: memory.Aggregate, Tenant: tenant, Bytes: 1 << 20})
+				reservation.ReleaseAfterResponse(ctx)
+				return logql.Result{Series: newNumberedSeries("", seriesCount)}, err
+			}
+			runner.group.Limit = 0
+			require.NoError(t, runner.alertLock.Acquire(t.Context(), 1))
+			go func() {
+				defer runner.alertLock.Release(1)
+				time.Sleep(2 * resultLockTimeout)
+				if reservedBytes, _ := manager.GetUsage(memory.Aggregate); reservedBytes != 0 {
+					t.Errorf("a result of %d series holds %d bytes", seriesCount, reservedBytes)
+				}
+			}()
+			alerts, outcome := runner.evaluateAlertingRule(t.Context(), Rule{Alert: "A"}, nil, startTime)
+			require.Equal(t, []any{seriesCount, nil}, []any{len(alerts), outcome.err})
+		})
+	}
 }

@@ -118,6 +118,9 @@ func (r *Ruler) followListing(ctx context.Context) {
 	backoff := wait.Backoff{Min: time.Second, Max: takeoverTimeout}
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		current, err := r.fetchListing(ctx, known)
+		if err == nil {
+			err = r.readDeliveryHold(ctx)
+		}
 		if err != nil {
 			if delay = backoff.NextWithJitter(); ctx.Err() == nil {
 				r.config.Logger.Warn("cannot list the rules", "error", err)

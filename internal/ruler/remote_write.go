@@ -1,13 +1,14 @@
 package ruler
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"math"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -17,7 +18,6 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/parallel"
 )
 
 // writeRequestBytes is the uncompressed size at which a request ends. A rule's labels are repeated in each series.
@@ -26,53 +26,84 @@ const writeRequestBytes = 256 << 10
 // The tenant reads these errors, so they do not name the operator's URL.
 var (
 	errNoRemoteWrite = errors.New("the samples are discarded, because the operator has not set --remote-write-url")
+	errHeldSamples   = errors.New("the samples are discarded, because the operator has not confirmed the restore of this cluster")
 	errRemoteWrite   = errors.New("the remote-write receiver did not accept the samples; the node's log has the cause")
 )
 
-// remoteWriter sends the samples of one evaluation of a group, by version 1 of Prometheus's remote-write protocol.
-type remoteWriter struct {
-	*Ruler
-	tenant        string
-	endpoints     []*url.URL
-	isUnavailable []bool
-}
-
-func (r *Ruler) newRemoteWriter(tenant string) *remoteWriter {
-	endpoints, _ := cmp.Or(r.config.GetLimits(tenant).RemoteWriteURLs, r.config.RemoteWriteURLs).ParseURLs() // Both are validated.
-	return &remoteWriter{r, tenant, endpoints, make([]bool, len(endpoints))}
-}
-
-func (w *remoteWriter) recordSeries(ctx context.Context, rule Rule, series []logql.Series) (deliveryErr error) {
-	if len(w.endpoints) == 0 {
-		return errNoRemoteWrite
-	}
-	isSeen := map[xxh3.Uint128]bool{}
-	for len(series) > 0 {
-		var body []byte
-		if err := w.config.Scheduler.Run(ctx, getSlotRequest(w.tenant), func(func() error) (err error) {
-			body, series, err = encodeWriteRequest(w.tenant, rule, series, isSeen)
-			return err
-		}); err != nil {
-			return err
+// evaluateRecordingRule queues the samples for each receiver.
+func (g *groupRunner) evaluateRecordingRule(ctx context.Context, rule Rule, evaluationTime time.Time) ruleOutcome {
+	failureCount := new(atomic.Int64)
+	outcome := g.evaluateRule(ctx, rule, evaluationTime, func(series []logql.Series, _ func()) error {
+		endpoints := g.getRemoteWriteURLs(g.tenant)
+		if len(endpoints) == 0 {
+			return errNoRemoteWrite
+		} else if !g.isDeliveryAllowed.Load() {
+			return errHeldSamples
 		}
-		if w.sendRequest(ctx, body) != nil {
-			deliveryErr = errRemoteWrite
+		isSeen := map[xxh3.Uint128]bool{}
+		for len(series) > 0 {
+			var body []byte
+			if err := g.config.Scheduler.Run(ctx, getSlotRequest(g.tenant), func(func() error) (err error) {
+				body, series, err = encodeWriteRequest(g.tenant, rule, series, isSeen)
+				return err
+			}); err != nil {
+				return err
+			}
+			for _, endpoint := range endpoints {
+				g.queueSamples(ctx, endpoint, &sampleRequest{body: body, startTime: g.startTime, failureCount: failureCount})
+			}
 		}
-	}
-	return deliveryErr
-}
-
-func (w *remoteWriter) sendRequest(ctx context.Context, body []byte) error {
-	return parallel.Runner{}.RunTasks(len(w.endpoints), len(w.endpoints), func(index int) error {
-		if w.isUnavailable[index] {
-			return errUnavailableReceiver
-		}
-		err := w.deliver(ctx, "send_samples", w.tenant, w.endpoints[index], http.Header{
-			"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}, "X-Prometheus-Remote-Write-Version": {"0.1.0"},
-		}, body)
-		w.isUnavailable[index] = errors.Is(err, errUnavailableReceiver)
-		return err
+		return nil
 	})
+	outcome.failedRequestCount = failureCount
+	return outcome
+}
+
+func (g *groupRunner) queueSamples(ctx context.Context, endpoint *url.URL, request *sampleRequest) {
+	key := endpoint.String()
+	if g.sampleQueues[key] == nil {
+		// Each receiver has its own account, so that one that hangs takes no memory from the others.
+		shared, _ := g.sampleAccounts.LoadOrStore(key, &account{quota: &g.sampleQuota})
+		g.sampleQueues[key] = &sampleQueue{
+			endpoint: endpoint, account: shared.(*account), countDrop: g.operations.WithLabelValues(operationSendSamples, "missed").Inc,
+		}
+	}
+	g.sampleQueues[key].addRequest(request)
+	g.wakeSampleSender(ctx, g.sampleQueues[key])
+}
+
+func (g *groupRunner) wakeSampleSender(ctx context.Context, queue *sampleQueue) {
+	g.workers.wakeWorker(ctx, workerID{operationSendSamples, queue.endpoint.String()}, func(ctx context.Context) (time.Duration, error) {
+		return g.sendSamples(ctx, queue)
+	})
+}
+
+// sendSamples sends the oldest request of queue, by version 1 of Prometheus's remote-write protocol.
+func (g *groupRunner) sendSamples(ctx context.Context, queue *sampleQueue) (time.Duration, error) {
+	if !containsURL(g.getRemoteWriteURLs(g.tenant), queue.endpoint) {
+		queue.dropAll()
+	}
+	request := queue.getOldest()
+	if request == nil {
+		return noRepetition, nil
+	}
+	if err := g.checkMayDeliver(ctx); err != nil {
+		return 0, err
+	}
+	err := g.deliver(ctx, operationSendSamples, queue.endpoint, http.Header{
+		"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}, "X-Prometheus-Remote-Write-Version": {"0.1.0"},
+	}, request.body)
+	isRetried := errors.Is(err, errUnavailableReceiver)
+	if queue.finishAttempt(request, err != nil, isRetried); isRetried {
+		return 0, err
+	}
+	return 0, nil
+}
+
+func (r *groupResources) dropSamples() {
+	for _, queue := range r.sampleQueues {
+		queue.dropAll()
+	}
 }
 
 // encodeWriteRequest returns a compressed WriteRequest with a prefix of series, and adds the hashes of its label sets to isSeen.
@@ -93,7 +124,8 @@ func encodeWriteRequest(tenant string, rule Rule, series []logql.Series, isSeen 
 		isSeen[hash] = true
 		request = appendField(request, 1, encodeTimeSeries(labels, item.Points[0]))
 	}
-	return snappy.Encode(nil, request), series, nil
+	// The result of Encode has the capacity of the worst case.
+	return bytes.Clone(snappy.Encode(nil, request)), series, nil
 }
 
 // encodeTimeSeries returns {1: repeated {1: name, 2: value}, 2: {1: double value, 2: int64 milliseconds}}.

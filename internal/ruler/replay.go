@@ -97,7 +97,7 @@ func ReplayRule(group Group, rule Rule, start, end time.Time, query RangeQuery) 
 			if err := cmp.Or(group.checkSeriesCount(len(vectors[stepIndex])), err); err != nil {
 				return nil, fmt.Errorf("the evaluation at %s fails: %w", now.UTC().Format(time.RFC3339), err)
 			}
-			alerts, _ = advanceAlerts(rule, alerts, present, now, maxTenantAlertBytes)
+			alerts = advanceAlerts(rule, alerts, present, now, maxTenantAlertBytes)
 			firings = updateFirings(firings, openIndexes, alerts, now)
 		}
 		first = first.Add((stepCount - 1) * step)

@@ -37,6 +37,7 @@ func (r *Ruler) RegisterRoutes(router module.Router) {
 	}
 	router.HandleTenantRead("GET /prometheus/api/v1/rules", r.serveRuleStatuses)
 	router.HandleTenantRead("GET /prometheus/api/v1/alerts", r.serveAlerts)
+	router.HandleOperator("POST /admin/rules/confirm", r.serveConfirmation)
 	router.HandleOperator("DELETE /admin/tenants/{id}/rules", r.serveTenantDeletion)
 }
 

@@ -6,13 +6,36 @@ import (
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/parallel"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/wait"
 )
 
 const callTimeout = 3 * time.Second
+
+// Nodes notice the start and the end of an outage of the bucket some seconds apart. A handover in those seconds would silence the
+// evaluator, or replace its alerts by those from before the outage. It therefore requires that the difference has lasted.
+const (
+	bucketLossDelay     = 4 * time.Second
+	bucketRecoveryDelay = 10 * time.Second
+)
+
+// bucketAccess is a result of CanReadBucket, and the time from which it has not changed.
+type bucketAccess struct {
+	canRead bool
+	since   time.Time
+}
+
+func (r *Ruler) updateBucketAccess() {
+	if canRead := r.config.CanReadBucket(); canRead != r.bucketAccess.Load().canRead {
+		r.bucketAccess.Store(&bucketAccess{canRead, time.Now()})
+	}
+}
+
+func (r *Ruler) hasBucketAccessFor(canRead bool, duration time.Duration) bool {
+	access := r.bucketAccess.Load()
+	return r.config.CanReadBucket() == canRead && access.canRead == canRead && time.Since(access.since) >= duration
+}
 
 var errNotEvaluating = status.Errorf(status.Unavailable, "the tenant's rules are being assigned to a node")
 
@@ -29,7 +52,7 @@ func (r *Ruler) RegisterMethods(server *transport.Server) {
 func (r *Ruler) serveCanEvaluate(_ context.Context, canCallerReadBucket bool) (bool, error) {
 	switch {
 	case !r.canEvaluate():
-	case canCallerReadBucket && !r.config.CanReadBucket():
+	case canCallerReadBucket && r.hasBucketAccessFor(false, bucketLossDelay):
 		r.handoverTime.Store(new(time.Now()))
 	case !r.hasAssignments.Load():
 		// The caller continues until this node has taken its tenants back.
@@ -50,15 +73,6 @@ func callPeer[Response, Request any](ctx context.Context, r *Ruler, peer model.P
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return transport.CallTyped[Request, Response](ctx, r.config.Client, peer, method, request)
-}
-
-// announceChange makes the candidates of tenant read its rules. One that fails finds the change in a listing.
-func (r *Ruler) announceChange(ctx context.Context, tenant string) {
-	candidates := getCandidates(r.config.Rings.Current(), tenant)
-	_ = parallel.Runner{}.RunTasks(len(candidates), candidateCount, func(index int) error {
-		_, err := callPeer[struct{}](context.WithoutCancel(ctx), r, candidates[index], transport.MethodReloadRules, tenant)
-		return err
-	})
 }
 
 func (r *Ruler) serveReload(_ context.Context, tenant string) (struct{}, error) {

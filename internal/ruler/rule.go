@@ -114,9 +114,12 @@ func (g Group) validate(checkpoint func() error) error {
 	return nil
 }
 
+// errSeriesLimit, unlike the other errors of a rule, ends its alerts, as in Prometheus.
+var errSeriesLimit = errors.New("the group's limit")
+
 func (g Group) checkSeriesCount(count int) error {
 	if g.Limit > 0 && count > g.Limit {
-		return fmt.Errorf("the rule has %d series; the group's limit is %d", count, g.Limit)
+		return fmt.Errorf("the rule has %d series; %w is %d", count, errSeriesLimit, g.Limit)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,9 +55,11 @@ type Config struct {
 	GetLifecycle                   func(tenant string) tenant.Lifecycle
 	RefreshSettings, EnsureCurrent func(context.Context) error
 	// Query runs an instant query as a request of tenant.
-	Query      func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Query func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error)
+	// QueryTimeout also bounds the templates of one evaluation of a rule.
+	QueryTimeout time.Duration
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Ruler is the part of the ruler on one node. It is safe for concurrent use.
@@ -65,8 +68,13 @@ type Ruler struct {
 	shared     sharedListing
 	tracker    document.Tracker[struct{}]
 	httpClient *http.Client
-	operations *prometheus.CounterVec
-	tenants    tenantList
+	// askCandidate and notifyCandidate call serveCanEvaluate and serveReload on another node.
+	notifyCandidate func(ctx context.Context, peer model.Peer, tenant string) error
+	askCandidate    func(ctx context.Context, peer model.Peer, canReadBucket bool) (bool, error)
+	operations      *prometheus.CounterVec
+	tenants         tenantList
+	// failedAnnouncements holds the *time.Time of the failure of each announcement.
+	failedAnnouncements sync.Map
 	// hasListing is set once tenants has all tenants of a listing.
 	hasListing       atomic.Bool
 	assignmentSignal wait.Signal
@@ -74,8 +82,10 @@ type Ruler struct {
 	hasAssignments atomic.Bool
 	// handoverTime is when this node last left its tenants to a candidate that can read the bucket.
 	handoverTime atomic.Pointer[time.Time]
-	// nodeAlertBytes is the sum of tenantRunner.tenantAlertBytes.
-	nodeAlertBytes atomic.Int64
+	bucketAccess atomic.Pointer[bucketAccess]
+	// isDeliveryAllowed is set once this node has found no delivery hold.
+	isDeliveryAllowed                        atomic.Bool
+	alertQuota, resolutionQuota, sampleQuota quota
 	// candidacy belongs to the goroutine of Run.
 	candidacy candidacy
 	// runners points to an immutable map of the tenants that this node evaluates.
@@ -89,6 +99,17 @@ func New(config Config) *Ruler {
 		config: config, shared: sharedListing{lock: semaphore.NewWeighted(1)}, httpClient: newHTTPClient(), assignmentSignal: wait.NewSignal(),
 		tenants: tenantList{isListed: map[string]bool{}},
 	}
+	r.askCandidate = func(ctx context.Context, peer model.Peer, canReadBucket bool) (bool, error) {
+		return callPeer[bool](ctx, r, peer, transport.MethodCanEvaluateRules, canReadBucket)
+	}
+	r.notifyCandidate = func(ctx context.Context, peer model.Peer, tenant string) error {
+		_, err := callPeer[struct{}](ctx, r, peer, transport.MethodReloadRules, tenant)
+		return err
+	}
+	r.alertQuota = quota{ruler: r, divisor: alertQuotaDivisor}
+	r.resolutionQuota = quota{ruler: r, divisor: resolutionQuotaDivisor}
+	r.sampleQuota = quota{ruler: r, divisor: sampleQuotaDivisor}
+	r.bucketAccess.Store(&bucketAccess{since: time.Now()})
 	r.runners.Store(&map[string]*tenantRunner{})
 	r.operations = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "ringlog_ruler_operations_total", Help: "Evaluations of rules, and requests with alerts or samples.",
@@ -102,9 +123,12 @@ func New(config Config) *Ruler {
 // Run evaluates this node's share of the rules until ctx ends.
 func (r *Ruler) Run(ctx context.Context) error {
 	defer startTask(ctx, r.followListing)()
+	defer startTask(ctx, r.followDeliveryHold)()
+	defer startTask(ctx, r.repeatAnnouncements)()
 	defer r.httpClient.CloseIdleConnections()
 	var wasAssigned map[string]bool
 	for wait.SleepInterruptibly(ctx, assignmentInterval, r.assignmentSignal) {
+		r.updateBucketAccess()
 		isAssigned := r.findAssignments(ctx)
 		r.setRunners(ctx, isAssigned, wasAssigned)
 		r.hasAssignments.Store(isAssigned != nil)

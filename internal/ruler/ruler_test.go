@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
+	"ringlog/internal/wait"
 )
 
 const exampleGroup = `
@@ -77,6 +78,8 @@ func (emptyRingProvider) Current() *ring.Ring { return nil }
 
 // testEvaluator evaluates exampleGroup with chosen query results, and records the notifications.
 type testEvaluator struct {
+	clock.Source
+	now           atomic.Pointer[time.Time]
 	t             *testing.T
 	ruler         *Ruler
 	limits        tenant.Limits
@@ -87,7 +90,8 @@ type testEvaluator struct {
 }
 
 func newTestEvaluator(t *testing.T) *testEvaluator {
-	e := &testEvaluator{t: t}
+	e := &testEvaluator{Source: clock.System, t: t}
+	e.now.Store(&startTime)
 	e.lifecycle.Store(&tenant.Lifecycle{})
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if err := json.NewDecoder(request.Body).Decode(&e.notifications); err != nil || request.Header.Get("X-Scope-OrgID") != "acme" {
@@ -97,20 +101,24 @@ func newTestEvaluator(t *testing.T) *testEvaluator {
 	t.Cleanup(server.Close)
 	e.ruler = New(Config{
 		Destinations: Destinations{AlertmanagerURLs: tenant.URLList(server.URL)}, Rings: emptyRingProvider{},
-		GetLifecycle:    func(string) tenant.Lifecycle { return *e.lifecycle.Load() },
+		GetLifecycle:  func(string) tenant.Lifecycle { return *e.lifecycle.Load() },
+		CanReadBucket: func() bool { return true }, QueryTimeout: time.Minute,
 		RefreshSettings: context.Context.Err, EnsureCurrent: context.Context.Err,
 		GetLimits: func(string) tenant.Limits { return e.limits },
-		Bucket:    buckettest.NewMemory(), Clock: clock.System, Scheduler: sched.New(1), Logger: slog.Default(),
+		Bucket:    buckettest.NewMemory(), Clock: e, Scheduler: sched.New(1), Logger: slog.Default(),
 		Query: func(_ context.Context, _, _ string, instant time.Time) (result logql.Result, _ error) {
-			require.Equal(t, 50, instant.Second())
+			require.Equal(t, e.Now().Add(-10*time.Second), instant)
 			for _, pod := range e.pods {
 				result.Series = append(result.Series, logql.Series{Labels: model.Labels{{Name: "pod", Value: pod}}, Points: []logql.Point{{Value: 2048}}})
 			}
 			return result, e.queryErr
 		},
 	})
+	e.ruler.isDeliveryAllowed.Store(true)
 	return e
 }
+
+func (e *testEvaluator) Now() time.Time { return *e.now.Load() }
 
 func (e *testEvaluator) storeExampleGroup() {
 	require.NoError(e.t, e.ruler.setGroup(e.t.Context(), "acme", "shop", require.Value(parseTestGroup(exampleGroup))))
@@ -118,23 +126,45 @@ func (e *testEvaluator) storeExampleGroup() {
 
 // newRunner returns the runner of another node.
 func (e *testEvaluator) newRunner() *groupRunner {
-	group, err := parseTestGroup(exampleGroup)
-	require.Equal(e.t, nil, err)
+	owner := newTenantRunner(e.ruler, "acme")
+	// No goroutine reads the rules.
+	close(*owner.nextRead.Load())
+	return e.newRunnerOfGroup(owner, require.Value(parseTestGroup(exampleGroup)))
+}
+
+// newRunnerOfGroup returns a runner whose workers seem to exist, so that it starts none.
+func (e *testEvaluator) newRunnerOfGroup(owner *tenantRunner, group Group) *groupRunner {
 	id := groupID{"shop", group.Name}
-	runner := &groupRunner{tenantRunner: newTenantRunner(e.ruler, "acme"), id: id, group: group, store: newAlertStore(e.ruler.config.Bucket, "acme", id)}
-	runner.last.Store(&evaluation{outcomes: make([]ruleOutcome, len(group.Rules))})
+	runner := owner.newGroupRunner(id, group, owner.newGroupResources(id))
+	runner.workers.signals[workerID{operation: "store_alerts"}] = wait.NewSignal()
+	for _, baseURL := range e.ruler.getAlertmanagerURLs("acme") {
+		runner.workers.signals[workerID{operationSendAlerts, baseURL.String()}] = wait.NewSignal()
+	}
 	return runner
 }
 
-// evaluate returns the rule's health and state, and the minute at which each notification ends.
+// getMinuteTime returns the time of an evaluation of exampleGroup.
+func getMinuteTime(minute int) time.Time {
+	return getSchedule(Group{Name: "checkout"}).getEvaluationTime(startTime).Add(time.Duration(minute) * time.Minute)
+}
+
+// evaluate runs one step of runner and of each worker. It returns the rule's health and state, and the minute at which each
+// notification ends.
 func (e *testEvaluator) evaluate(runner *groupRunner, minute int, pods ...string) string {
-	e.pods = pods
-	e.notifications = nil
-	runner.evaluateGroup(e.t.Context(), startTime.Add(time.Duration(minute)*time.Minute))
+	ctx := e.t.Context()
+	e.pods, e.notifications = pods, nil
+	e.now.Store(new(getMinuteTime(minute)))
+	runner.advance(ctx)
+	e.now.Store(new(e.Now().Add(alertStoreTimeout)))
+	// Some tests cause errors, and check their effect.
+	_, _ = runner.saveAlerts(ctx)
+	for _, baseURL := range e.ruler.getAlertmanagerURLs("acme") {
+		_, _ = (&alertSender{groupRunner: runner, baseURL: baseURL}).sendAlerts(ctx)
+	}
 	rule := newGroupStatus("", runner.group, runner.last.Load()).Rules[0]
 	result := rule.Health + " " + rule.State
 	for _, sent := range e.notifications {
-		result += fmt.Sprint(" ", sent.EndsAt.Sub(startTime).Minutes())
+		result += fmt.Sprint(" ", int(sent.EndsAt.Sub(getMinuteTime(0)).Minutes()))
 	}
 	return result
 }
@@ -149,11 +179,24 @@ func TestAlertLifeCycleContinuesOnAnyNode(t *testing.T) {
 			}
 			for minute, step := range []struct{ pods, expected string }{
 				{"a", "ok pending"}, {"", "ok inactive"}, {"a", "ok pending"}, {"a", "ok pending"}, {"a", "ok firing 8"},
-				{"a b c", "err firing 9"}, {"", "ok firing 10"}, {"a", "ok firing 11"}, {"", "ok firing 12"}, {"", "ok inactive 9"}, {"", "ok inactive"},
+				{"a a", "err firing 9"}, {"", "ok firing 10"}, {"a", "ok firing 11"}, {"", "ok firing 12"}, {"", "ok inactive 9"}, {"", "ok inactive 9"},
 			} {
 				require.Equal(t, step.expected, e.evaluate(runners[minute%len(runners)], minute, strings.Fields(step.pods)...))
 			}
 		})
+	}
+}
+
+func TestExceededLimitEndsTheAlertsOfTheRule(t *testing.T) {
+	e := newTestEvaluator(t)
+	runner := e.newRunner()
+	e.evaluateUntilFiring(runner)
+	require.Equal(t, "err inactive 3", e.evaluate(runner, 3, "b", "c", "d"))
+}
+
+func (e *testEvaluator) evaluateUntilFiring(runner *groupRunner) {
+	for minute, expected := range []string{"ok pending", "ok pending", "ok firing 6"} {
+		require.Equal(e.t, expected, e.evaluate(runner, minute, "a"))
 	}
 }
 
@@ -167,13 +210,12 @@ func TestAlertFiresWithoutTheBucketAndSurvivesFailedQueries(t *testing.T) {
 	e := newTestEvaluator(t)
 	e.ruler.config.Bucket = unreadableBucket{}
 	runner := e.newRunner()
-	require.Equal(t, "ok pending", e.evaluate(runner, 0, "a"))
-	require.Equal(t, "ok firing 6", e.evaluate(runner, 2, "a"))
+	e.evaluateUntilFiring(runner)
 	e.queryErr = status.Errorf(status.Timeout, "timeout")
 	require.Equal(t, "err firing 7", e.evaluate(runner, 3))
 	require.Equal(t, []notification{{
 		Labels:      map[string]string{"alertname": "ManyErrors", "pod": "a", "severity": "page", "tenant": "acme", "exported_tenant": "other"},
-		Annotations: map[string]string{"summary": "A has 2.048k, 2ki"}, StartsAt: startTime, EndsAt: startTime.Add(7 * time.Minute),
+		Annotations: map[string]string{"summary": "A has 2.048k, 2ki"}, StartsAt: getMinuteTime(2), EndsAt: getMinuteTime(7).Add(alertStoreTimeout),
 	}}, e.notifications)
 }
 
@@ -196,8 +238,12 @@ func TestFormatsMatchGoldenFiles(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
 	for minute, pods := range [][]string{{"a"}, {"a"}, {"a"}, nil} {
-		e.evaluate(runner, minute, pods...)
+		e.pods = pods
+		e.now.Store(new(startTime.Add(time.Duration(minute) * time.Minute)))
+		runner.evaluateGroup(t.Context(), e.Now())
 	}
+	runner.store.writerID = 1
+	require.NoError(t, runner.store.save(t.Context(), runner.published.Load()))
 	alerts, _, err := e.ruler.config.Bucket.Get(t.Context(), runner.store.key, "")
 	require.Equal(t, nil, err)
 	goldentest.RequireBytes(t, "v1.alerts", fmt.Appendf(nil, "%s\n%s\n", runner.store.key, alerts))

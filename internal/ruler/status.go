@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -45,15 +46,16 @@ type RuleStatus struct {
 type evaluation struct {
 	time   time.Time
 	alerts groupAlerts
-	// hasCurrentAlerts is set if every alerting rule has succeeded. Another node then knows nothing newer.
-	hasCurrentAlerts bool
 	// outcomes has an element for each rule.
 	outcomes []ruleOutcome
 }
 
 type ruleOutcome struct {
-	duration time.Duration
-	err      error
+	duration     time.Duration
+	err          error
+	isQueryError bool
+	// failedRequestCount, for a recording rule, counts its requests that a receiver has not accepted so far.
+	failedRequestCount *atomic.Int64
 }
 
 func newGroupStatus(namespace string, group Group, last *evaluation) GroupStatus {
@@ -72,6 +74,9 @@ func newRuleStatus(rule Rule, evaluationTime time.Time, outcome ruleOutcome, ale
 		// Clients expect an empty object, not null.
 		Labels: maps.Collect(maps.All(rule.Labels)), Annotations: maps.Collect(maps.All(rule.Annotations)),
 		Health: "ok", LastEvaluation: evaluationTime, EvaluationSeconds: outcome.duration.Seconds(),
+	}
+	if outcome.err == nil && outcome.failedRequestCount != nil && outcome.failedRequestCount.Load() > 0 {
+		outcome.err = errRemoteWrite
 	}
 	if evaluationTime.IsZero() {
 		result.Health = "unknown"

@@ -99,8 +99,8 @@ func (r *Ruler) setGroup(ctx context.Context, tenantID, namespace string, group 
 	if err := validateName("the namespace", namespace); err != nil {
 		return err
 	}
-	resetAlerts := sync.OnceValue(func() error {
-		return newAlertStore(r.config.Bucket, tenantID, groupID{namespace, group.Name}).reset(ctx)
+	resetOnce := sync.OnceValue(func() error {
+		return resetAlerts(ctx, r.config.Bucket, formatAlertsKey(tenantID, groupID{namespace, group.Name}))
 	})
 	return r.updateRules(ctx, tenantID, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
 		groups, index := slices.Clone(current.Value[namespace]), current.Value.findIndex(namespace, group.Name)
@@ -113,7 +113,7 @@ func (r *Ruler) setGroup(ctx context.Context, tenantID, namespace string, group 
 		if err := next.checkLimits(); err != nil || index >= 0 {
 			return next, err
 		}
-		return next, resetAlerts()
+		return next, resetOnce()
 	})
 }
 
@@ -148,6 +148,9 @@ func (r *Ruler) deleteGroups(ctx context.Context, tenantID, namespace, name stri
 
 // deleteAlerts only frees space, since setGroup resets the alerts of a new group.
 func (r *Ruler) deleteAlerts(ctx context.Context, keys []string) {
+	if len(keys) == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
 	defer cancel()
 	err := parallel.Runner{}.RunTasks(len(keys), maxParallelRequests, func(index int) error { return r.config.Bucket.Delete(ctx, keys[index]) })

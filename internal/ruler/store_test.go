@@ -34,10 +34,10 @@ func TestRolledBackRulesAreReportedUntilARestoreOrADeletion(t *testing.T) {
 
 func TestTenantDeletionRemovesTheStoredAlerts(t *testing.T) {
 	e := newTestEvaluator(t)
-	e.evaluate(e.newRunner(), 0, "a")
+	e.evaluateUntilFiring(e.newRunner())
 	e.deleteTenant()
 	e.setState(tenant.StateActive)
-	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 2, "a"))
+	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 3, "a"))
 }
 
 func TestRulesBeyondTheTenantsLimitAreRefused(t *testing.T) {
@@ -53,6 +53,7 @@ func TestInactiveTenantSendsAndStoresNoAlert(t *testing.T) {
 	runner := e.newRunner()
 	e.evaluate(runner, 0, "a")
 	e.setState(tenant.StateSuspended)
-	require.Equal(t, "ok pending", e.evaluate(runner, 2, "a"))
-	require.Equal(t, startTime, runner.store.stored.Time)
+	e.evaluate(runner, 1, "a")
+	require.Equal(t, "ok firing", e.evaluate(runner, 2, "a"))
+	require.Equal(t, getMinuteTime(0), runner.store.known.Load().time)
 }

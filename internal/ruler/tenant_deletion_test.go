@@ -135,3 +135,13 @@ func TestNewGroupInheritsNoAlerts(t *testing.T) {
 	e.storeExampleGroup()
 	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 2, "a"))
 }
+
+func TestEvaluatorThatHasMissedADeletionDropsTheAlertsOfTheGroup(t *testing.T) {
+	e := newTestEvaluator(t)
+	e.storeExampleGroup()
+	runner := e.newRunner()
+	e.evaluateUntilFiring(runner)
+	require.NoError(t, e.ruler.deleteGroups(t.Context(), "acme", "shop", ""))
+	e.storeExampleGroup()
+	require.Equal(t, "ok pending", e.evaluate(runner, 4, "a"))
+}

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -25,31 +26,78 @@ type tenantRunner struct {
 	// isTakeover is set if an earlier candidate has just stopped answering.
 	isTakeover bool
 	// groups points to an immutable map, which is nil until the rules have been read.
-	groups atomic.Pointer[map[groupID]*groupRunner]
-	// tenantAlertBytes is the sum of groupAlertBytes. A group holds alertLock while it builds alerts within the remainder.
-	tenantAlertBytes atomic.Int64
-	alertLock        *semaphore.Weighted
+	groups                          atomic.Pointer[map[groupID]*groupRunner]
+	alertAccount, resolutionAccount account
+	// sampleAccounts holds an *account for the URL of each receiver.
+	sampleAccounts sync.Map
+	// A group holds alertLock while it builds alerts within the remainder of alertAccount.
+	alertLock, objectSlots *semaphore.Weighted
+	// invalidationCount counts the events in which this node may have missed an edit. The rules were read after the first verifiedCount.
+	invalidationCount, verifiedCount atomic.Int64
+	// isolationTime is when EnsureCurrent has last failed.
+	isolationTime atomic.Pointer[time.Time]
+	// nextRead is closed when a read of the rules that has not started yet has failed or is applied.
+	nextRead atomic.Pointer[chan struct{}]
 	// stop ends run and waits for it.
 	stop func()
 }
 
 func newTenantRunner(r *Ruler, tenant string) *tenantRunner {
-	return &tenantRunner{
-		Ruler: r, tenant: tenant, deletionID: r.config.GetLifecycle(tenant).GetTenantDeletionID(),
-		reloadSignal: wait.NewSignal(), alertLock: semaphore.NewWeighted(1),
+	t := &tenantRunner{
+		Ruler: r, tenant: tenant, deletionID: r.config.GetLifecycle(tenant).GetTenantDeletionID(), reloadSignal: wait.NewSignal(),
+		alertAccount: account{quota: &r.alertQuota}, resolutionAccount: account{quota: &r.resolutionQuota},
+		alertLock: semaphore.NewWeighted(1), objectSlots: semaphore.NewWeighted(maxParallelAlertObjects),
 	}
+	t.nextRead.Store(new(make(chan struct{})))
+	return t
 }
 
 func (t *tenantRunner) hasOtherOwner() bool {
 	return t.config.GetLifecycle(t.tenant).GetTenantDeletionID() != t.deletionID
 }
 
-// checkCurrent returns nil if this runner may act for its tenant now.
+// checkCurrent precedes each write to the bucket or to a receiver. ctx is that of a groupRunner, and ends if its group has changed.
 func (t *tenantRunner) checkCurrent(ctx context.Context) error {
-	if err := t.config.EnsureCurrent(ctx); err != nil || t.isActive(t.tenant) && !t.hasOtherOwner() {
-		return err
+	hadHandedOver := t.hasHandedOver()
+	t.refreshRules(ctx)
+	err := t.detectIsolation(ctx)
+	if err == nil && (hadHandedOver || t.hasHandedOver() || !t.isActive(t.tenant) || t.hasOtherOwner()) {
+		err = errNotEvaluating
 	}
-	return errNotEvaluating
+	if err != nil && ctx.Err() == nil {
+		t.invalidateRules()
+	}
+	return cmp.Or(ctx.Err(), err)
+}
+
+// detectIsolation is EnsureCurrent.
+func (t *tenantRunner) detectIsolation(ctx context.Context) error {
+	err := t.config.EnsureCurrent(ctx)
+	if err != nil && ctx.Err() == nil {
+		t.isolationTime.Store(new(time.Now()))
+	}
+	return err
+}
+
+func (t *tenantRunner) checkMayDeliver(ctx context.Context) error {
+	if !t.isDeliveryAllowed.Load() {
+		return errDeliveryHold
+	}
+	return t.checkCurrent(ctx)
+}
+
+func (t *tenantRunner) invalidateRules() { t.invalidationCount.Add(1) }
+
+// refreshRules waits for a read of the rules if they are invalidated, and if the bucket answers.
+func (t *tenantRunner) refreshRules(ctx context.Context) {
+	// CanReadBucket follows the end of an isolation by some seconds.
+	isolationTime := t.isolationTime.Load()
+	mayReadBucket := t.config.CanReadBucket() || isolationTime != nil && time.Since(*isolationTime) < takeoverTimeout
+	if t.invalidationCount.Load() != t.verifiedCount.Load() && mayReadBucket {
+		done := *t.nextRead.Load()
+		t.reloadSignal.Notify()
+		wait.SleepInterruptibly(ctx, changeDetectionTimeout, done)
+	}
 }
 
 // startTask calls run on a new goroutine. The result cancels its context and waits for it.
@@ -70,71 +118,79 @@ func (t *tenantRunner) getGroups() map[groupID]*groupRunner {
 	return nil
 }
 
-// getFreeAlertBytes returns by how much the tenant's alerts may grow: within the node's quota or, so that others cannot silence
-// it (I9), within its equal share of that.
-func (t *tenantRunner) getFreeAlertBytes() int {
-	quota, usedBytes := max(t.config.Memory.GetBudgetBytes()/alertQuotaDivisor, maxTenantAlertBytes), t.tenantAlertBytes.Load()
-	share := quota / int64(max(len(*t.runners.Load()), 1))
-	return int(max(min(max(quota-t.nodeAlertBytes.Load(), share-usedBytes), maxTenantAlertBytes-usedBytes), 0))
-}
-
 // run reads the rules at its start and after each reloadSignal, until ctx ends.
 func (t *tenantRunner) run(ctx context.Context) {
 	var known document.Snapshot[Namespaces]
 	backoff := wait.Backoff{Min: time.Second, Max: takeoverTimeout}
 	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, t.reloadSignal); {
+		done, invalidationCount := *t.nextRead.Swap(new(make(chan struct{}))), t.invalidationCount.Load()
 		current, err := t.getRulesDocument(t.tenant).ReadAndMark(ctx, known)
+		var removedKeys []string
 		if err == nil {
+			removedKeys = t.applyRules(ctx, current.Value, current.Version > known.Version+1)
 			known, delay = current, math.MaxInt64
 			backoff.Reset()
-			t.applyRules(ctx, known.Value)
 		} else if ctx.Err() == nil {
-			t.config.Logger.Warn("cannot read the rules", "error", err)
+			t.config.Logger.Warn("cannot read the rules", "tenant", t.tenant, "error", err)
 			delay = backoff.NextWithJitter()
 		}
+		if err == nil || document.IsDamage(err) {
+			t.verifiedCount.Store(invalidationCount)
+		} else {
+			t.invalidateRules()
+		}
+		close(done)
+		// A runner may have stored its alerts again after deleteGroups.
+		t.deleteAlerts(ctx, removedKeys)
 	}
 	for _, runner := range t.getGroups() {
 		runner.stop()
-		runner.setAlertBytes(0)
+		runner.releaseMemory()
 	}
 }
 
-func (t *tenantRunner) applyRules(ctx context.Context, namespaces Namespaces) {
+// applyRules returns the keys of the alerts of the groups that it has removed.
+func (t *tenantRunner) applyRules(ctx context.Context, namespaces Namespaces, hasSkippedVersion bool) (removedKeys []string) {
 	removed := maps.Clone(t.getGroups())
 	groups := map[groupID]*groupRunner{}
 	for namespace, namespaceGroups := range namespaces {
 		for _, group := range namespaceGroups {
 			id := groupID{namespace, group.Name}
+			if previous := removed[id]; previous != nil && hasSkippedVersion {
+				// The group may have been deleted and created again.
+				previous.needsLoad.Store(true)
+			}
 			groups[id] = t.replaceRunner(ctx, removed[id], id, group)
 			delete(removed, id)
 		}
 	}
 	t.groups.Store(&groups)
-	var alertKeys []string
 	for _, runner := range removed {
 		runner.stop()
-		runner.setAlertBytes(0)
-		alertKeys = append(alertKeys, runner.store.key)
+		runner.releaseMemory()
+		removedKeys = append(removedKeys, runner.store.key)
 	}
-	// A runner may have stored its alerts again after deleteGroups.
-	t.deleteAlerts(ctx, alertKeys)
+	return removedKeys
 }
 
-// replaceRunner returns a started runner of group, with the alerts of previous, which may be nil.
-func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner, id groupID, group Group) *groupRunner {
-	initial := &evaluation{outcomes: make([]ruleOutcome, len(group.Rules))}
-	runner := &groupRunner{tenantRunner: t, id: id, group: group, store: newAlertStore(t.config.Bucket, t.tenant, id)}
-	if previous != nil {
-		if reflect.DeepEqual(previous.group, group) {
-			return previous
-		}
+// replaceRunner returns a started runner of group, with the state of previous, which may be nil.
+func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner, id groupID, group Group) (runner *groupRunner) {
+	switch {
+	case previous == nil:
+		runner = t.newGroupRunner(id, group, t.newGroupResources(id))
+		runner.needsCatchUp = t.isTakeover && t.getGroups() == nil
+	case reflect.DeepEqual(previous.group, group):
+		return previous
+	default:
 		previous.stop()
-		initial.alerts = previous.last.Load().alerts
-		runner.store = previous.store
-		runner.groupAlertBytes = previous.groupAlertBytes
+		// The queued samples may be later than the edit.
+		if t.invalidationCount.Load() != t.verifiedCount.Load() {
+			previous.dropSamples()
+		}
+		previous.state.evaluatedSince = nil
+		runner = t.newGroupRunner(id, group, previous.groupResources)
+		runner.needsCatchUp = previous.needsCatchUp && previous.group.getInterval() == group.getInterval()
 	}
-	runner.last.Store(initial)
-	runner.needsCatchUp = t.isTakeover && t.getGroups() == nil
 	runner.stop = startTask(ctx, runner.run)
 	return runner
 }

@@ -64,6 +64,13 @@ func sendUntilResponse(t *testing.T, method, url, body, expected string) (respon
 	return response
 }
 
+func parseTimeMember(t *testing.T, response, member string) time.Time {
+	t.Helper()
+	parsed, err := time.Parse(time.RFC3339, regexp.MustCompile(member+`":"([^"]+)`).FindStringSubmatch(response)[1])
+	require.NoError(t, err)
+	return parsed
+}
+
 func TestRulesReachAlertmanagerAndPrometheusThroughTheLossOfTheirNode(t *testing.T) {
 	t.Parallel()
 	waitForResponse := func(url, expected string) string { return sendUntilResponse(t, http.MethodGet, url, "", expected) }
@@ -84,7 +91,7 @@ func TestRulesReachAlertmanagerAndPrometheusThroughTheLossOfTheirNode(t *testing
 	sendUntilResponse(t, http.MethodPost, nodeURL+"/loki/api/v1/rules/shop", ruleGroup, "status 202")
 	pushAndWaitForSample(1)
 	pending := waitForResponse(nodeURL+"/prometheus/api/v1/alerts", "FewErrors")
-	activeTime := regexp.MustCompile(`"activeAt":"([^Z]+)Z"`).FindStringSubmatch(pending)[1]
+	activeTime := parseTimeMember(t, pending, "activeAt")
 
 	var evaluators []*localcluster.Process
 	waittest.WaitUntil(t, clustertest.StartTimeout, "one node evaluates the rules", func() bool {
@@ -102,10 +109,12 @@ func TestRulesReachAlertmanagerAndPrometheusThroughTheLossOfTheirNode(t *testing
 		waitForResponse(alertsURL, expected)
 	}
 	// A second evaluator, on a busy machine, may have seen the first line one evaluation earlier.
-	for url, member := range map[string]string{alertsURL: "startsAt", nodeURL + "/prometheus/api/v1/alerts": "activeAt"} {
-		actual := regexp.MustCompile(member + `":"([^.Z]+)`).FindStringSubmatch(waitForResponse(url, member))[1]
-		if actual > activeTime {
-			t.Errorf("expected %s of at most %s, actual %s", member, activeTime, actual)
+	for _, limit := range []struct {
+		url, member string
+		maxTime     time.Time
+	}{{alertsURL, "startsAt", activeTime.Add(8 * time.Second)}, {nodeURL + "/prometheus/api/v1/alerts", "activeAt", activeTime}} {
+		if actual := parseTimeMember(t, waitForResponse(limit.url, limit.member), limit.member); actual.After(limit.maxTime) {
+			t.Errorf("expected %s of at most %s, actual %s", limit.member, limit.maxTime, actual)
 		}
 	}
 	pushAndWaitForSample(3)

@@ -24,7 +24,6 @@ type Executor struct {
 	bound      *template.Template
 	labelNames map[string][]byte
 	labels     map[string]string
-	regexps    map[string]sizedRegexp
 	locations  map[string]*time.Location
 
 	// The state of the current execution.
@@ -78,6 +77,7 @@ func (t *Template) NewExecutor() *Executor {
 // Append appends the output for entry to dst.
 func (e *Executor) Append(dst []byte, entry Entry) ([]byte, error) {
 	e.entry, e.output, e.remainingWork = entry, limitedBuffer{dst, len(dst) + MaxOutputBytes}, maxWork
+	defer func() { e.output.data = nil }()
 	run := e.interpret
 	if e.source.isPlain {
 		run = e.concatenate

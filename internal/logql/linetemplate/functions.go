@@ -215,7 +215,7 @@ type matches struct {
 
 func (e *Executor) findMatches(pattern, text string) matches {
 	const elementsPerWork, workPerGroup = 16, 16
-	expression := getCached(&e.regexps, pattern, compileRegexp)
+	expression := sharedRegexps.getRegexp(pattern)
 	e.chargeEach(expression.size, stepWork)
 	e.chargeEach(1+expression.size/elementsPerWork, len(text))
 	matchWork := workPerGroup * (1 + expression.NumSubexp())

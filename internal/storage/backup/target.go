@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/ring"
+	"ringlog/internal/ruler"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/layout"
 	"ringlog/internal/tenant"
@@ -168,8 +169,14 @@ func suspendUnrecordedRetentions(ctx context.Context, store bucket.Bucket, repor
 	return err
 }
 
-// requireTokenConfirmation keeps a restored cluster from accepting a token that was revoked after the copy.
+// requireTokenConfirmation keeps a restored cluster from accepting a token that was revoked after the copy, and from sending the
+// results of its rules beside the original.
 func requireTokenConfirmation(ctx context.Context, store bucket.Bucket, reporter *Reporter) error {
+	if isHeld, err := ruler.HoldDeliveries(ctx, store); err != nil {
+		return err
+	} else if isHeld {
+		reporter.Printf("%s", ruler.DeliveryHoldAdvice)
+	}
 	isRequired, err := tenant.NewRegistry(store).RequireTokenConfirmation(ctx)
 	if err == nil && isRequired {
 		reporter.Printf("%s", tenant.TokenConfirmationAdvice)

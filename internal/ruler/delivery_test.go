@@ -1,0 +1,174 @@
+package ruler
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	prometheusmodel "github.com/prometheus/common/model"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/require"
+)
+
+func listOnePod(time.Time) []string { return []string{"a"} }
+
+// listPodUntil returns a listPods whose series ends at endTime, once that is set.
+func listPodUntil(endTime *atomic.Pointer[time.Time]) func(time.Time) []string {
+	return func(instant time.Time) []string {
+		if end := endTime.Load(); end != nil && instant.After(*end) {
+			return nil
+		}
+		return []string{"a"}
+	}
+}
+
+func newGroupWithInterval(interval time.Duration) Group {
+	return Group{Name: "g", Interval: prometheusmodel.Duration(interval), Rules: []Rule{{Alert: "A", Expression: "pods"}}}
+}
+
+func TestAlertsAreResentEveryMinuteWhateverTheInterval(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		c.hungReceivers["second.invalid"].set(true)
+		c.storeGroup(newGroupWithInterval(maxInterval))
+		time.Sleep(70 * time.Second)
+		c.hungReceivers["second.invalid"].set(false)
+		time.Sleep(25 * time.Second)
+		require.Equal(c.t, 1, len(c.listNotifications("second.invalid")))
+		time.Sleep(4 * time.Minute)
+		require.Equal(c.t, 6, len(c.listNotifications("first.invalid")))
+	})
+}
+
+func TestResolutionIsRepeatedUntilTheAlertHasExpired(t *testing.T) {
+	var endTime atomic.Pointer[time.Time]
+	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
+		c.storeGroup(newGroupWithInterval(testInterval))
+		time.Sleep(10 * time.Second)
+		c.hungReceivers["second.invalid"].set(true)
+		endTime.Store(new(time.Now()))
+		time.Sleep(time.Minute)
+		c.hungReceivers["second.invalid"].set(false)
+		time.Sleep(25 * time.Second)
+		received := c.listNotifications("second.invalid")
+		require.Equal(c.t, false, received[len(received)-1].isFiring())
+		time.Sleep(time.Hour)
+		resolutions := slices.DeleteFunc(c.listNotifications("first.invalid"), receivedNotification.isFiring)
+		require.Equal(c.t, true, len(resolutions) == 5 || len(resolutions) == 6)
+		require.Equal(c.t, 0, c.nodes[0].ruler.Load().resolutionQuota.usedBytes.Load())
+	})
+}
+
+func TestResendsOfAHealthyGroupCostNoBucketRequest(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		c.storeGroup(newTestGroup(0))
+		time.Sleep(time.Minute)
+		c.store.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+			if strings.HasPrefix(key, alertsPrefix) {
+				c.t.Errorf("unexpected request: %v %s", operation, key)
+			}
+			return apply()
+		})
+		time.Sleep(10 * time.Minute)
+	})
+}
+
+func TestEditOfTheIntervalNeverEvaluatesAnEarlierTime(t *testing.T) {
+	var latestTime atomic.Pointer[time.Time]
+	runCluster(t, func(instant time.Time) []string {
+		if previous := latestTime.Swap(&instant); previous != nil && instant.Before(*previous) {
+			t.Errorf("the evaluation at %s follows that at %s", instant, previous)
+		}
+		return []string{"a"}
+	}, func(c *testCluster) {
+		for _, interval := range []time.Duration{time.Second, time.Hour, 24 * time.Hour} {
+			c.storeGroup(newGroupWithInterval(interval))
+			time.Sleep(10*time.Second + 300*time.Millisecond)
+		}
+	})
+}
+
+func TestTimeWithoutEvaluationsDoesNotCountTowardFor(t *testing.T) {
+	for name, setInterruption := range map[string]func(*testCluster, bool){
+		"suspension": func(c *testCluster, isOn bool) { c.isSuspended.Store(isOn) },
+		"restart": func(c *testCluster, isOn bool) {
+			if isOn {
+				c.stopNodes()
+			} else {
+				c.startNodes()
+			}
+		},
+		"failed queries": func(c *testCluster, isOn bool) {
+			for _, node := range c.nodes {
+				node.peerLoss.set(isOn)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, listOnePod, func(c *testCluster) {
+				group := newGroupWithInterval(testInterval)
+				group.Rules[0].For = prometheusmodel.Duration(10 * time.Minute)
+				c.storeGroup(group)
+				time.Sleep(5 * time.Minute)
+				setInterruption(c, true)
+				time.Sleep(20 * time.Minute)
+				setInterruption(c, false)
+				time.Sleep(4 * time.Minute)
+				require.Equal(c.t, 0, len(c.listNotifications("first.invalid")))
+				time.Sleep(80 * time.Second)
+				require.Equal(c.t, true, len(c.listNotifications("first.invalid")) > 0)
+			})
+		})
+	}
+}
+
+func TestGroupThatIsSlowerThanItsIntervalFiresAfterFor(t *testing.T) {
+	runCluster(t, func(time.Time) []string {
+		time.Sleep(4 * testInterval)
+		return []string{"a"}
+	}, func(c *testCluster) {
+		group := newGroupWithInterval(testInterval)
+		group.Rules[0].For = prometheusmodel.Duration(5 * time.Minute)
+		c.storeGroup(group)
+		time.Sleep(6*time.Minute + 30*time.Second)
+		require.Equal(c.t, true, len(c.listNotifications("first.invalid")) > 0)
+	})
+}
+
+func TestRestoredClusterSendsNothingUntilItIsConfirmed(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		require.Equal(c.t, false, require.Value(HoldDeliveries(c.t.Context(), c.store)))
+		c.storeGroup(newTestGroup(0))
+		c.stopNodes()
+		require.Equal(c.t, true, require.Value(HoldDeliveries(c.t.Context(), c.store)))
+		c.startNodes()
+		time.Sleep(5 * time.Minute)
+		heldTime := getSchedule(newTestGroup(0)).getEvaluationTime(time.Now().Add(-testInterval))
+		require.Equal(c.t, 0, len(c.listNotifications("first.invalid")))
+		require.NoError(c.t, c.nodes[2].ruler.Load().serveConfirmation(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil)))
+		time.Sleep(20 * time.Second)
+		require.Equal(c.t, 1, len(c.listNotifications("first.invalid")))
+		require.Equal(c.t, []int{0, 1}, []int{len(c.getSamples(heldTime)), len(c.getSamples(heldTime.Add(4 * testInterval)))})
+	})
+}
+
+func TestDeliveryErrorsOmitTheSecretsOfTheURL(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		http.Error(writer, "no route for "+request.RequestURI, http.StatusNotFound)
+	}))
+	endpoint := require.Value(url.Parse(strings.Replace(server.URL, "//", "//secret@", 1) + "/write?token=secret"))
+	runner := newTestEvaluator(t).newRunner()
+	for range 2 {
+		err := runner.deliver(t.Context(), operationSendSamples, endpoint, http.Header{}, nil)
+		if err == nil || strings.Contains(err.Error(), "secret") || !strings.Contains(err.Error(), endpoint.Host) {
+			t.Errorf("expected an error with the host and without the secrets, actual %v", err)
+		}
+		server.Close()
+	}
+}

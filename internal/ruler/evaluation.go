@@ -1,0 +1,190 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/memory"
+	"ringlog/internal/recovery"
+	"ringlog/internal/sched/checkpoint"
+	"ringlog/internal/status"
+	"ringlog/internal/wait"
+)
+
+// A result waits for the tenant's alertLock without its reservation if it has at most maxUnreservedResultBytes. A larger one
+// waits for at most resultLockTimeout, since other tenants may need its memory.
+const (
+	maxUnreservedResultBytes = 32 << 10
+	resultLockTimeout        = time.Second
+)
+
+// maxCatchUpDelay bounds how long a group that stays behind its schedule publishes nothing.
+const maxCatchUpDelay = 15 * time.Second
+
+var errAlertLockTimeout = errors.New("another group of the tenant is building its alerts")
+
+// evaluateGroup publishes the alerts before it evaluates a recording rule. No rule can read the result of another.
+func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Time) {
+	g.startTime = time.Now()
+	isCatchUp := evaluationTime.Before(g.getEvaluationTime(g.config.Clock.Now()))
+	if g.published.Load() != nil {
+		if missedCount := evaluationTime.Sub(g.state.time)/g.group.getInterval() - 1; missedCount > 0 {
+			g.operations.WithLabelValues("evaluate", "missed").Add(float64(missedCount) * float64(len(g.group.Rules)))
+		}
+	}
+	outcomes := make([]ruleOutcome, len(g.group.Rules))
+	if g.evaluateAlertingRules(ctx, evaluationTime, outcomes); ctx.Err() != nil {
+		return
+	}
+	// Another node may have sent later states than those of a catch-up.
+	if !isCatchUp || g.unpublishedDuration > maxCatchUpDelay {
+		g.publishState(ctx)
+	}
+	for index, rule := range g.group.Rules {
+		if rule.Record != "" && ctx.Err() == nil {
+			outcomes[index] = g.evaluateRecordingRule(ctx, rule, evaluationTime)
+		}
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	for _, outcome := range outcomes {
+		g.countOutcome("evaluate", outcome.err)
+	}
+	g.last.Store(&evaluation{evaluationTime, g.state.alerts, outcomes})
+	g.unpublishedDuration += time.Since(g.startTime)
+	g.needsCatchUp, g.durations = true, [2]time.Duration{time.Since(g.startTime), g.durations[0]}
+}
+
+// evaluateAlertingRules advances state to evaluationTime, unless ctx ends. `for` counts only the time that queries have covered.
+func (g *groupRunner) evaluateAlertingRules(ctx context.Context, evaluationTime time.Time, outcomes []ruleOutcome) {
+	next, evaluatedSince, hasFailedQuery := groupAlerts{}, map[string]time.Time{}, false
+	unevaluatedDuration := g.getUnevaluatedDuration(evaluationTime)
+	for index, key := range g.ruleKeys {
+		rule := g.group.Rules[index]
+		if rule.Alert == "" || ctx.Err() != nil {
+			continue
+		}
+		alerts, outcome := g.evaluateAlertingRule(ctx, rule, g.state.alerts[key].delayPending(unevaluatedDuration), evaluationTime)
+		if outcomes[index] = outcome; outcome.err != nil && !errors.Is(outcome.err, errSeriesLimit) {
+			alerts = g.state.alerts[key].delayPending(evaluationTime.Sub(g.state.time))
+		} else if since, exists := g.state.evaluatedSince[key]; exists && unevaluatedDuration == 0 {
+			evaluatedSince[key] = since
+		} else {
+			evaluatedSince[key] = evaluationTime
+		}
+		if hasFailedQuery = hasFailedQuery || outcome.isQueryError; len(alerts) > 0 {
+			next[key] = alerts
+		}
+	}
+	if ctx.Err() == nil {
+		g.setAlerts(next, evaluationTime)
+		g.state.evaluatedSince, g.state.hasFailedQuery = evaluatedSince, hasFailedQuery
+		g.state.isUnverified = g.state.isUnverified || hasFailedQuery
+	}
+}
+
+// evaluateAlertingRule returns no alerts with an error.
+func (g *groupRunner) evaluateAlertingRule(ctx context.Context, rule Rule, previous alertSet, evaluationTime time.Time,
+) (next alertSet, outcome ruleOutcome) {
+	hasLock := false
+	defer func() {
+		if hasLock {
+			g.alertLock.Release(1)
+		}
+	}()
+	apply := func(series []logql.Series, releaseMemory func()) (err error) {
+		if len(series) > 0 && !hasLock {
+			if hasLock = g.acquireAlertLock(ctx, series, releaseMemory); !hasLock {
+				return errAlertLockTimeout
+			}
+		}
+		next, err = g.advanceRule(ctx, rule, previous, series, evaluationTime)
+		return err
+	}
+	if outcome = g.evaluateRule(ctx, rule, evaluationTime, apply); errors.Is(outcome.err, errAlertLockTimeout) {
+		if hasLock = g.alertLock.Acquire(ctx, 1) == nil; hasLock {
+			outcome = g.evaluateRule(ctx, rule, evaluationTime, apply)
+		}
+	}
+	return next, outcome
+}
+
+func (g *groupRunner) acquireAlertLock(ctx context.Context, series []logql.Series, releaseMemory func()) bool {
+	size := 0
+	for _, item := range series {
+		size += labelOverheadBytes
+		for _, label := range item.Labels {
+			size += labelOverheadBytes + len(label.Name) + len(label.Value)
+		}
+	}
+	if size <= maxUnreservedResultBytes {
+		releaseMemory()
+		return g.alertLock.Acquire(ctx, 1) == nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, resultLockTimeout)
+	defer cancel()
+	return g.alertLock.Acquire(ctx, 1) == nil
+}
+
+// evaluateRule calls apply with the result of the rule's query, whose memory is reserved until apply returns or releases it.
+func (g *groupRunner) evaluateRule(ctx context.Context, rule Rule, evaluationTime time.Time, apply func([]logql.Series, func()) error,
+) (outcome ruleOutcome) {
+	defer func(startTime time.Time) { outcome.duration = time.Since(startTime) }(time.Now())
+	defer recovery.RecoverTo(&outcome.err)
+	queryCtx, releaseMemory := memory.WithResponseScope(ctx)
+	releaseOnce := sync.OnceFunc(releaseMemory)
+	defer releaseOnce()
+	series, err := g.querySeries(queryCtx, rule, evaluationTime)
+	if err != nil {
+		// The node may be cut off, and miss announcements.
+		if g.invalidateRules(); !g.config.CanReadBucket() {
+			_ = g.detectIsolation(ctx) // The rule has the error of its query.
+		}
+		return ruleOutcome{err: err, isQueryError: true}
+	}
+	if err := g.group.checkSeriesCount(len(series)); err != nil {
+		return ruleOutcome{err: err}
+	}
+	return ruleOutcome{err: apply(series, releaseOnce)}
+}
+
+// advanceRule returns the result of advanceAlerts within the memory that the tenant's other alerts leave.
+func (g *groupRunner) advanceRule(ctx context.Context, rule Rule, previous alertSet, series []logql.Series, evaluationTime time.Time,
+) (next alertSet, err error) {
+	templateCtx, cancel := context.WithTimeout(ctx, g.config.QueryTimeout)
+	defer cancel()
+	err = g.config.Scheduler.Run(templateCtx, getSlotRequest(g.tenant), func(yield func() error) error {
+		previousBytes := previous.measureBytes()
+		maxBytes := previousBytes + g.alertMemory.getFreeBytes()
+		present, err := buildAlerts(rule, series, maxBytes, checkpoint.NewCounter(func() error { return cmp.Or(templateCtx.Err(), yield()) }))
+		if err != nil {
+			return err
+		}
+		next = advanceAlerts(rule, previous, present, evaluationTime, maxBytes)
+		g.alertMemory.setSize(g.alertMemory.size - previousBytes + next.measureBytes())
+		return nil
+	})
+	if err != nil && templateCtx.Err() != nil {
+		err = fmt.Errorf("the templates of %d series exceed the query timeout of %s", len(series), g.config.QueryTimeout)
+	}
+	return next, err
+}
+
+// querySeries repeats a refused query for up to half of the interval.
+func (g *groupRunner) querySeries(ctx context.Context, rule Rule, evaluationTime time.Time) ([]logql.Series, error) {
+	deadline := g.startTime.Add(g.group.getInterval() / 2)
+	backoff := wait.Backoff{Min: time.Second, Max: 8 * time.Second}
+	for {
+		result, err := g.config.Query(ctx, g.tenant, rule.Expression, evaluationTime.Add(-time.Duration(g.group.QueryOffset)))
+		isRetryable := err != nil && (status.GetCode(err) == status.RateLimited || status.GetCode(err) == status.Unavailable)
+		if !isRetryable || time.Now().After(deadline) || !wait.Sleep(ctx, backoff.NextWithJitter()) {
+			return result.Series, err
+		}
+	}
+}

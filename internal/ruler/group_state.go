@@ -1,0 +1,112 @@
+package ruler
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// groupAlerts holds the alerts of the rules of a group that have any, by getRuleKeys.
+type groupAlerts map[string]alertSet
+
+// getRuleKeys returns a distinct key for each rule. As in Prometheus, alerts survive an edit that keeps the name and labels.
+func getRuleKeys(rules []Rule) (keys []string) {
+	counts := map[string]int{}
+	for _, rule := range rules {
+		hash := hashValues(rule.Alert, rule.Labels)
+		keys = append(keys, fmt.Sprintf("%s-%d", hash, counts[hash]))
+		counts[hash]++
+	}
+	return keys
+}
+
+// groupState is the alerts of a group as of one evaluation. Its maps are immutable.
+type groupState struct {
+	time    time.Time
+	alerts  groupAlerts
+	summary alertSummary
+	// resolutions holds the alerts that have recently stopped firing, by the text of their labels.
+	resolutions map[string]resolution
+	// evaluatedSince holds, for each rule whose last query has succeeded on this node, the time from which every due one has.
+	evaluatedSince map[string]time.Time
+	hasFailedQuery bool
+	// isUnverified is set from a start, a gap or a failed query until the stored alerts are read: another node may know more.
+	isUnverified bool
+	// changeCount is the one of the alertStore when the state last took in the stored alerts.
+	changeCount int64
+}
+
+// alertSummary compares alerts without holding them. The digests ignore values and annotations, which change in every evaluation.
+type alertSummary struct {
+	stateDigest, firingDigest uint64
+	size                      int
+	hasPending                bool
+}
+
+func (g groupAlerts) summarize() (summary alertSummary) {
+	var text []byte
+	for ruleKey, alerts := range g {
+		for labels, alert := range alerts {
+			text = fmt.Appendln(text[:0], ruleKey, labels, alert.State, alert.ActiveAt.UnixNano(), alert.KeepFiringSince.Unix())
+			summary.stateDigest += xxh3.Hash(text)
+			summary.size += alert.measureBytes()
+			if alert.State == stateFiring {
+				summary.firingDigest += xxh3.Hash(text)
+			} else {
+				summary.hasPending = true
+			}
+		}
+	}
+	return summary
+}
+
+// mergeStored returns the alerts of state and of another node's object, as of the later of their times. The results of this node's
+// own queries stand, but the object knows better when an alert began that was present in all of them.
+func (g *groupRunner) mergeStored(object storedAlerts) (groupAlerts, time.Time) {
+	if object.Time.After(g.state.time) {
+		return object.Rules, object.Time
+	}
+	merged := groupAlerts{}
+	for key, stored := range object.Rules {
+		merged[key] = stored.delayPending(g.state.time.Sub(object.Time))
+	}
+	for index, key := range g.ruleKeys {
+		since, isEvaluated := g.state.evaluatedSince[key]
+		if !isEvaluated {
+			continue
+		}
+		alerts, stored := maps.Clone(g.state.alerts[key]), object.Rules[key].delayPending(since.Sub(object.Time)-g.group.getInterval())
+		for labels, alert := range alerts {
+			if alert.ActiveAt.After(since) {
+				continue
+			}
+			alert.ActiveAt, alert.State = since, statePending
+			if earlier, exists := stored[labels]; exists && !earlier.ActiveAt.After(since) {
+				alert.ActiveAt, alert.State = earlier.ActiveAt, earlier.State
+			}
+			if g.state.time.Sub(alert.ActiveAt) >= time.Duration(g.group.Rules[index].For) {
+				alert.State = stateFiring
+			}
+			alerts[labels] = alert
+		}
+		if merged[key] = alerts; len(alerts) == 0 {
+			delete(merged, key)
+		}
+	}
+	return merged, g.state.time
+}
+
+// omitAnnotations returns a smaller copy of g. The next evaluation adds the annotations again.
+func (g groupAlerts) omitAnnotations() groupAlerts {
+	result := groupAlerts{}
+	for ruleKey, alerts := range g {
+		result[ruleKey] = alertSet{}
+		for labels, alert := range alerts {
+			alert.Annotations = map[string]string{}
+			result[ruleKey][labels] = alert
+		}
+	}
+	return result
+}

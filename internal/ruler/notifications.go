@@ -1,0 +1,197 @@
+package ruler
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// resendInterval is how often unchanged alerts are sent. Alertmanager resolves an alert that it has not received for
+	// alertLifetime, so a failover has that long. A resolution is repeated for longer.
+	resendInterval     = time.Minute
+	alertLifetime      = 4 * resendInterval
+	resolutionLifetime = alertLifetime + resendInterval
+
+	notificationBatchSize = 256
+	// changeDetectionTimeout bounds each wait of a delivery for the bucket.
+	changeDetectionTimeout = 2 * time.Second
+)
+
+// notification is an alert in version 2 of Alertmanager's API.
+type notification struct {
+	Labels      map[string]string `json:"labels"`
+	Annotations map[string]string `json:"annotations"`
+	StartsAt    time.Time         `json:"startsAt"`
+	EndsAt      time.Time         `json:"endsAt"`
+}
+
+// resolution is the last notification of an alert.
+type resolution struct {
+	notification
+	size      int
+	expiresAt time.Time
+}
+
+// newNotification starts at the first evaluation in which alert has fired. An edit of the group can put that after stateTime.
+func (g *groupRunner) newNotification(rule Rule, alert Alert, stateTime, endTime time.Time) notification {
+	interval := g.group.getInterval()
+	startTime := alert.ActiveAt.Add((time.Duration(rule.For) + interval - 1).Truncate(interval))
+	if startTime.After(stateTime) {
+		startTime = stateTime
+	}
+	return notification{addTenantLabel(alert.Labels, g.tenant), alert.Annotations, startTime, endTime}
+}
+
+// advanceResolutions returns the resolutions after previous has become alerts. The earlier ones fill at most half of the
+// tenant's account. Alertmanager resolves the alert of an omitted one after alertLifetime.
+func (g *groupRunner) advanceResolutions(previous, alerts groupAlerts, stateTime time.Time) map[string]resolution {
+	resolutions, size := map[string]resolution{}, 0
+	maxBytes := g.resolutionMemory.size + g.resolutionMemory.account.getFreeBytes()
+	add := func(labels string, item resolution) {
+		if _, exists := resolutions[labels]; !exists && size+item.size <= maxBytes && time.Now().Before(item.expiresAt) {
+			resolutions[labels], size = item, size+item.size
+		}
+	}
+	for index, key := range g.ruleKeys {
+		for labels, alert := range previous[key] {
+			if alert.State == stateFiring && alerts[key][labels].State != stateFiring {
+				ended := g.newNotification(g.group.Rules[index], alert, stateTime, stateTime)
+				add(labels, resolution{ended, alert.measureBytes(), time.Now().Add(resolutionLifetime)})
+			}
+		}
+	}
+	maxBytes -= g.resolutionMemory.account.getMaxBytes() / 2
+	earlier := g.state.resolutions
+	for _, labels := range slices.SortedFunc(maps.Keys(earlier), func(a, b string) int { return earlier[b].EndsAt.Compare(earlier[a].EndsAt) }) {
+		add(labels, earlier[labels])
+	}
+	g.resolutionMemory.setSize(size)
+	return resolutions
+}
+
+// getNotificationDigest changes with the notifications of s, and is 0 without any.
+func (s *groupState) getNotificationDigest() uint64 {
+	digest := s.summary.firingDigest
+	for labels, item := range s.resolutions {
+		digest += xxh3.HashStringSeed(labels, uint64(item.EndsAt.UnixNano()))
+	}
+	return digest
+}
+
+// listNotifications omits each resolution whose labels fire again, in any group: Alertmanager knows an alert only by its labels.
+func (g *groupRunner) listNotifications(state *groupState) (notifications []notification) {
+	resolutions := maps.Clone(state.resolutions)
+	omitFiring := func(group *groupState) {
+		if group == nil || len(resolutions) == 0 {
+			return
+		}
+		for _, alerts := range group.alerts {
+			for labels, alert := range alerts {
+				if alert.State == stateFiring {
+					delete(resolutions, labels)
+				}
+			}
+		}
+	}
+	omitFiring(state)
+	for _, other := range g.getGroups() {
+		omitFiring(other.published.Load())
+	}
+	for _, item := range resolutions {
+		notifications = append(notifications, item.notification)
+	}
+	endTime := g.config.Clock.Now().Add(alertLifetime).UTC()
+	for index, key := range g.ruleKeys {
+		for _, alert := range state.alerts[key] {
+			if alert.State == stateFiring {
+				notifications = append(notifications, g.newNotification(g.group.Rules[index], alert, state.time, endTime))
+			}
+		}
+	}
+	return notifications
+}
+
+// alertSender sends the latest state of a group to one Alertmanager. It has no queue, which would deliver old states.
+type alertSender struct {
+	*groupRunner
+	baseURL    *url.URL
+	sentDigest uint64
+	sendTime   time.Time
+}
+
+// sendAlerts is a stepFunction.
+func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
+	state := s.published.Load()
+	digest := state.getNotificationDigest()
+	if digest == 0 || !containsURL(s.getAlertmanagerURLs(s.tenant), s.baseURL) {
+		return noRepetition, nil
+	}
+	if delay := resendInterval - time.Since(s.sendTime); digest == s.sentDigest && delay > 0 {
+		return delay, nil
+	}
+	if delay := s.getSuccessorDelay(state); delay > 0 {
+		return delay, nil
+	}
+	state, err := s.getConfirmedState(ctx)
+	if err != nil || state == nil {
+		return resendInterval, err
+	}
+	// The next evaluation may have become due during the confirmation.
+	if delay := s.getSuccessorDelay(state); delay > 0 {
+		return delay, nil
+	}
+	sendTime := time.Now()
+	s.sentDigest = 0
+	for batch := range slices.Chunk(s.listNotifications(state), notificationBatchSize) {
+		body, err := json.Marshal(batch)
+		if err == nil {
+			err = s.deliver(ctx, operationSendAlerts, s.baseURL.JoinPath("api/v2/alerts"), http.Header{"Content-Type": {"application/json"}}, body)
+		}
+		if errors.Is(err, errUnavailableReceiver) {
+			return 0, err
+		}
+	}
+	s.sentDigest, s.sendTime = state.getNotificationDigest(), sendTime
+	return max(resendInterval-time.Since(sendTime), 0), nil
+}
+
+// getSuccessorDelay returns how long a state that lacks the latest due evaluation waits for it. All nodes have the same schedule, so
+// a successor may be just about to store and send that evaluation. A change that this node has evaluated does not wait for another rule.
+func (s *alertSender) getSuccessorDelay(state *groupState) time.Duration {
+	now := s.config.Clock.Now()
+	latest, hasOwnChange := s.getEvaluationTime(now), state.getNotificationDigest() != s.sentDigest && len(state.evaluatedSince) > 0
+	if latest.After(state.time) || state.hasFailedQuery && !hasOwnChange {
+		return latest.Add(min(s.group.getInterval()/2, alertStoreTimeout)).Sub(now)
+	}
+	return 0
+}
+
+// getConfirmedState returns the published state, or nil if another node has stored one that it lacks. The result of the latest due
+// evaluation needs no request to the bucket.
+func (g *groupRunner) getConfirmedState(ctx context.Context) (*groupState, error) {
+	if err := g.checkMayDeliver(ctx); err != nil {
+		return nil, err
+	}
+	checkTime, state := time.Now(), g.published.Load()
+	if state.isUnverified || !g.config.Clock.Now().Before(g.getFollowingTime(state.time)) {
+		_ = g.store.detectChange(ctx, changeDetectionTimeout) // Without the bucket, this node continues from memory.
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case g.isOutdated(state):
+		return nil, nil
+	case time.Since(checkTime) > callTimeout:
+		// The node was paused for long enough to be replaced.
+		return nil, errNotEvaluating
+	}
+	return state, nil
+}
