@@ -163,13 +163,14 @@ func (s *Store) ReadRemovableDeletions(ctx context.Context, tenant string, now t
 	}, nil
 }
 
-// RemoveExpiredRequests forgets the processed requests of tenant whose entries can be neither pushed nor queried any more.
+// RemoveExpiredRequests forgets the processed requests of tenant whose entries can be neither pushed nor queried any more. That of a
+// deletion of the tenant stays, since it distinguishes the owners of the ID, also in a restore.
 func (r *Registry) RemoveExpiredRequests(ctx context.Context, tenant string, now time.Time) error {
 	removeExpired := func(content *registryContent) (_ Lifecycle, hasExpired bool) {
 		current, lifetime := content.getLifecycle(tenant), content.getRetentionPolicy(tenant).getLongestPeriod()+requestGracePeriod
 		// The status of a request for old lines stays visible.
 		requests := slices.DeleteFunc(slices.Clone(current.DeleteRequests), func(request DeleteRequest) bool {
-			return current.State != StateDeleted && request.IsProcessed && min(now.Sub(request.Created), now.Sub(time.Unix(0, request.End))) > lifetime
+			return request.ID != current.GetTenantDeletionID() && request.IsProcessed && min(now.Sub(request.Created), now.Sub(time.Unix(0, request.End))) > lifetime
 		})
 		return Lifecycle{current.State, requests}, len(requests) < len(current.DeleteRequests)
 	}
@@ -178,6 +179,11 @@ func (r *Registry) RemoveExpiredRequests(ctx context.Context, tenant string, now
 	}
 	return r.update(ctx, func(t *transaction) error {
 		if lifecycle, hasExpired := removeExpired(&t.registryContent); hasExpired {
+			for _, request := range t.getLifecycle(tenant).DeleteRequests {
+				if lifecycle.findRequest(request.ID) < 0 {
+					t.recordChange(tenant, forgottenSettingPrefix+request.ID)
+				}
+			}
 			t.setLifecycle(tenant, lifecycle)
 		}
 		return nil

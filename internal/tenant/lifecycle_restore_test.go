@@ -81,6 +81,35 @@ func TestRestoreRestartsALongCancelPeriodWithoutAddingTheAgeOfTheBackup(t *testi
 	}
 }
 
+func TestRestoreOverlooksNoForgottenDeletion(t *testing.T) {
+	const age = 40 * 24 * time.Hour
+	objects, ctx := buckettest.NewMemory(), t.Context()
+	original := newTestStore(t, objects, "")
+	for _, tenant := range []string{"before", "after"} {
+		requireNoError(t, original.UpdateOverrides(ctx, tenant, true, func(Overrides) (Overrides, error) { return ParseAssignments([]string{"retention=30d"}) }))
+	}
+	cancelableID := addRequest(t, original, "before", `{a="1"}`)
+	copied := copySettings(t, objects)
+	requireNoError(t, original.CancelDeleteRequest(ctx, "before", addRequest(t, original, "before", `{a="2"}`), requestTime, false))
+	addRequest(t, original, "after", `{a="1"}`)
+	requireNoError(t, original.DeleteTenant(ctx, "reused", requestTime, true))
+	requireNoError(t, original.FinishErasure(ctx, startErasure(t, original, 2*defaultCancelPeriod)))
+	requireNoError(t, original.ResumeTenant(ctx, "reused", requestTime))
+	for _, tenant := range []string{"before", "after", "reused"} {
+		requireNoError(t, original.RemoveExpiredRequests(ctx, tenant, requestTime.Add(age)))
+	}
+
+	later, restored := readLaterSettings(t, copied, objects), NewRegistry(copied)
+	for tenant, expected := range map[string]bool{"before": false, "after": true, "reused": false, "other": false} {
+		if actual := later.MayLackRequest(tenant, age); actual != expected {
+			t.Errorf("MayLackRequest(%q) is %t, expected %t", tenant, actual, expected)
+		}
+	}
+	requireNoError(t, restored.ReapplyDeletions(ctx, later))
+	checkEqual(t, 0, restored.GetLifecycle("before").findRequest(cancelableID))
+	checkEqual(t, StateDeleted, restored.GetLifecycle("reused").State)
+}
+
 func TestShorterRetentionOfTheLaterSettingsMayHideAForgottenRequest(t *testing.T) {
 	const day = 24 * time.Hour
 	objects := buckettest.NewMemory()

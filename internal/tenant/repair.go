@@ -54,7 +54,7 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 			return NewUnconfirmedError("first try the command through each node that has run since before the damage, since one with the newest "+
 				"settings loses nothing. Otherwise this rebuilds the settings from the %d pages that remain in the bucket. The delete requests, tokens and overrides "+
 				"of a missing or corrupt page are lost, and an older page may restore a revoked token, so review both lists afterwards. "+
-				"Reads with a token get 503 until 'ringlog admin token confirm'. "+
+				"Requests with a stored token get 503 until 'ringlog admin token confirm'. "+
 				"The authentication mode will be %s. No line expires until 'ringlog admin tenant apply-retention'", len(pageKeys), t.root.Value.AuthMode)
 		}
 		if err := r.readNewestPages(ctx, pageKeys, t); err != nil {
