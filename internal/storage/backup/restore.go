@@ -64,7 +64,10 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 			return err
 		}
 		dataEntries := slices.DeleteFunc(slices.Clone(inventory.Objects), func(entry Entry) bool { return !isDataKey(entry.Key) })
-		_, err := copyEntries(ctx, source, target, dataEntries, options.AllowsDamage, reporter)
+		copied, err := copyEntries(ctx, source, target, dataEntries, options.AllowsDamage, reporter)
+		if err == nil {
+			err = checkUploaded(ctx, target, copied, reporter)
+		}
 		if err != nil || later == nil {
 			return err
 		}

@@ -40,3 +40,16 @@ func TestShortListingsHideNoLevel0ObjectFromARecovery(t *testing.T) {
 		t.Errorf("the manifest lacks the level-0 object, or has the error %v", err)
 	}
 }
+
+func TestShortListingsChangeNoRestore(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	inventory, _ := f.requireBackup()
+	source, target := buckettest.ShortListings{Bucket: f.destination}, buckettest.ShortListings{Bucket: buckettest.NewMemory()}
+	isStored, err := inventory.locateEntries(ctx, source)
+	requireErrorIs(t, err, nil)
+	requireErrorIs(t, checkAllStored(inventory, isStored), nil)
+	copied, err := copyEntries(ctx, source, target, inventory.Objects, false, newReporter(t))
+	requireErrorIs(t, err, nil)
+	requireErrorIs(t, finishTarget(ctx, target, "restored", 1, copied, newReporter(t)), nil)
+	requireEntryCount(t, target.Bucket, f.entryCount)
+}

@@ -132,19 +132,33 @@ func (w *bucketWriter) putObject(ctx context.Context, key string, data []byte) (
 	return entry, nil
 }
 
-// finishTarget checks that store has the copied entries, and derives the objects that a copy omits.
-func finishTarget(ctx context.Context, store bucket.Bucket, clusterID string, clusterVersion version.Cluster, entries []Entry,
-	reporter *Reporter,
-) error {
+// checkUploaded returns an error unless store has the key of each of entries.
+func checkUploaded(ctx context.Context, store bucket.Bucket, entries []Entry, reporter *Reporter) error {
 	listed, err := openBucketWriter(ctx, store, reporter)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
 		// A store may also refuse a conditional PUT because of a concurrent one that then fails.
-		if _, isStored := listed.sizes.Load(entry.Key); !isStored {
+		_, isStored := listed.sizes.Load(entry.Key)
+		if !isStored {
+			if _, isStored, err = bucket.FindObject(ctx, store, entry.Key); err != nil {
+				return err
+			}
+		}
+		if !isStored {
 			return fmt.Errorf("the target lacks object %s after its upload; repeat this command", entry.Key)
 		}
+	}
+	return nil
+}
+
+// finishTarget checks that store has the copied entries, and derives the objects that a copy omits.
+func finishTarget(ctx context.Context, store bucket.Bucket, clusterID string, clusterVersion version.Cluster, entries []Entry,
+	reporter *Reporter,
+) error {
+	if err := checkUploaded(ctx, store, entries, reporter); err != nil {
+		return err
 	}
 	for _, area := range layout.Areas {
 		if area.FinishRestore == nil {
