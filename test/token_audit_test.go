@@ -1,10 +1,12 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 )
 
@@ -57,4 +59,17 @@ func TestRevocationInTheBucketSucceedsOnlyWithoutRunningNodes(t *testing.T) {
 		node.Stop()
 	}
 	cluster.runAdmin(t, arguments...).requireExit(0, "Revoked")
+}
+
+func TestAuditEntryOfATenantSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	id := cluster.getClient(t, 2, "acme").requestDeletion(`{app="a"}`)
+	cluster.Nodes[2].Kill()
+	knownbug.Expect(t, "A crash loses tenants' latest audit entries", func() error {
+		if !strings.Contains(cluster.runAdmin(t, "audit").requireExit(0).stdout, id) {
+			return fmt.Errorf("the audit log lacks the delete request %s", id)
+		}
+		return nil
+	})
 }
