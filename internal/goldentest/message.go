@@ -1,8 +1,10 @@
 package goldentest
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
+	"strconv"
 	"testing"
 	"time"
 
@@ -13,10 +15,25 @@ import (
 
 // RequireMessage is RequireCodec for a message between nodes. It gives every exported field of a Message a value of its
 // own, and fails the test if the key of a field follows from its Go name, which a refactoring could change unnoticed.
+//
+// A field with the tag `since:"N"` belongs to cluster version N. It is zero in the file name, and set in the file name.vN.
 func RequireMessage[Message any](t *testing.T, name string) {
 	t.Helper()
-	var message Message
-	(&messageFiller{t: t}).fillValue(reflect.ValueOf(&message).Elem())
+	for clusterVersion := 1; clusterVersion != 0; {
+		filler := &messageFiller{t: t, clusterVersion: clusterVersion}
+		var message Message
+		filler.fillValue(reflect.ValueOf(&message).Elem())
+		if clusterVersion == 1 {
+			requireFilledMessage(t, name, message)
+		} else {
+			requireFilledMessage(t, fmt.Sprint(name, ".v", clusterVersion), message)
+		}
+		clusterVersion = filler.nextClusterVersion
+	}
+}
+
+func requireFilledMessage[Message any](t *testing.T, name string, message Message) {
+	t.Helper()
 	encoder, _ := cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode() // The options are valid.
 	RequireCodec(t, name, message,
 		func(message Message) ([]byte, error) { return encoder.Marshal(message) },
@@ -26,6 +43,8 @@ func RequireMessage[Message any](t *testing.T, name string) {
 type messageFiller struct {
 	t          *testing.T
 	valueCount int64
+	// nextClusterVersion is the least version of a field that clusterVersion lacks, or 0.
+	clusterVersion, nextClusterVersion int
 }
 
 func (f *messageFiller) fillValue(value reflect.Value) {
@@ -73,6 +92,10 @@ func (f *messageFiller) fillStruct(value reflect.Value) {
 			key = field.Tag.Get("json")
 		}
 		if !field.IsExported() || key == "-" {
+			continue
+		}
+		if since, _ := strconv.Atoi(field.Tag.Get("since")); since > f.clusterVersion {
+			f.nextClusterVersion = min(since, cmp.Or(f.nextClusterVersion, since))
 			continue
 		}
 		if key == "" && !field.Anonymous && options.Tag.Get("cbor") != ",toarray" {

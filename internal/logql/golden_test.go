@@ -15,8 +15,13 @@ func TestPartialEncoding(t *testing.T) {
 	run := model.Run{Key: makeKey(map[string]string{"app": "a"}), Entries: []model.Entry{
 		{Timestamp: 10 * second, Line: []byte("n=2")}, {Timestamp: 20 * second, Line: []byte("n=3")}, {Timestamp: 70 * second, Line: []byte("n=5")},
 	}}
-	for _, function := range []string{"stdvar_over_time", "last_over_time", "rate_counter"} {
-		leaf := parseQuery(t, function+`({app="a"} | logfmt | unwrap n [1m])`).Metric.Leaves()[0]
+	parseLeaf := func(function string) *logql.Leaf {
+		return parseQuery(t, function+`({app="a"} | logfmt | unwrap n [1m])`).Metric.Leaves()[0]
+	}
+	for function, leaf := range map[string]*logql.Leaf{
+		"stdvar_over_time": parseLeaf("stdvar_over_time"), "last_over_time": parseLeaf("last_over_time"),
+		"rate_counter": parseLeaf("rate_counter").WithoutCounterOrder(), "ordered_rate_counter": parseLeaf("rate_counter"),
+	} {
 		requireGolden := func(partial *logql.Partial, err error) (encoded []byte) {
 			t.Helper()
 			if err == nil {

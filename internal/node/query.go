@@ -57,7 +57,7 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 			GetRetention: s.getRetention, Settings: s.propagation, Scheduler: s.scheduler, Memory: s.memory, Timeout: n.config.QueryTimeout,
 			CountScannedBytes: s.usage.CountScannedBytes, Logger: s.logger, Registerer: n.registry,
 		},
-		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries,
+		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries, Versions: s.versions,
 	}
 	if s.ingester != nil {
 		config.Records = s.ingester

@@ -35,6 +35,7 @@ import (
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/version"
 )
 
 const (
@@ -112,8 +113,9 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*query.Config
 				Scheduler: sched.New(2), Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
 				GetRetention: func(string) time.Duration { return 0 }, GetDeletions: c.getDeletions,
 			},
-			Server: server, Records: c, Bucket: bucket.NewSharded(c.store),
+			Server: server, Records: c, Bucket: bucket.NewSharded(c.store), Versions: version.NewGate(version.Supported),
 		}
+		config.Versions.RaiseVersion(version.Supported.Max)
 		for _, modify := range configure {
 			modify(&config)
 		}

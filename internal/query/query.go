@@ -31,6 +31,7 @@ import (
 	"ringlog/internal/query/worker"
 	"ringlog/internal/ring"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 )
 
 // Config is the union of the configurations of the coordinator, the worker and the kinds of queries.
@@ -44,6 +45,8 @@ type Config struct {
 	MaxSeries int
 	// MinReadHedgeDelay is that of worker.Config.
 	MinReadHedgeDelay time.Duration
+	// Versions decides which messages a query may use. The default allows those of version.FirstCluster.
+	Versions *version.Gate
 	// GetUnrecordedTimeCorrection is that of membership.Service. It may be nil.
 	GetUnrecordedTimeCorrection func() *ring.TimeCorrection
 }
@@ -64,13 +67,16 @@ type Services struct {
 
 // New returns the services, and makes config.Server run the tasks of all nodes' queries.
 func New(config Config) *Services {
+	config.Versions = cmp.Or(config.Versions, version.NewGate(version.Supported))
 	taskRunner := worker.New(worker.Config{
 		Server: config.Server, Records: config.Records, Bucket: config.Bucket, DiskCache: config.DiskCache,
 		Scheduler: config.Scheduler, Memory: config.Memory, Registerer: config.Registerer, MinReadHedgeDelay: config.MinReadHedgeDelay,
 	})
 	logs.RegisterProcedures(taskRunner)
 	labels.RegisterProcedures(taskRunner)
-	metricsConfig := metrics.Config{MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache, NewSum: labels.NewSum}
+	metricsConfig := metrics.Config{
+		MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache, NewSum: labels.NewSum, Versions: config.Versions,
+	}
 	metrics.RegisterProcedures(taskRunner, metricsConfig)
 	coordinator := plan.NewCoordinator(config.Config)
 	metricService := metrics.NewService(coordinator, metricsConfig)

@@ -28,7 +28,7 @@ type Range struct {
 }
 
 // Supported is the range of this binary. A release with a new Feature raises Max. Min is at most the previous release's Max.
-var Supported = Range{Min: 1, Max: 1}
+var Supported = Range{Min: 1, Max: 2}
 
 // ErrUnsupportedCluster reports a cluster version outside a Range. It wraps envelope.ErrUnsupportedVersion.
 var ErrUnsupportedCluster = fmt.Errorf("%w", envelope.ErrUnsupportedVersion)

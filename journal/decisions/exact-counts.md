@@ -52,8 +52,8 @@ profiles. Each row also has the other changes of those minutes.
 
 ## Wrong guesses
 
-- **`rate_counter` depends on the order of equal timestamps.** It sorts them by value. First and last do depend on it, and sent
-  every tie to a merge, which with a millisecond clock is much of a busy stream. Their samples now carry the entry order.
+- **Equal timestamps need a merge.** First and last depend on their order, and sent every tie to a merge, which with a millisecond
+  clock is much of a busy stream. Their samples now carry the entry order, as do [those of `rate_counter`](../bugs/queries/counter-reset-among-equal-timestamps.md).
 - **A publication must restart the count.** The checked objects of the first root can stay the base, if newer ones are treated as
   unchecked.
 

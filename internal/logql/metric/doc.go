@@ -25,6 +25,9 @@
 //	8, 9       first, last                   value, stream key, timestamp, order
 //	10         quantile                      a list of floats
 //	11         counter rate                  a list of floats, then a timestamp for each
+//	12         counter rate with orders      those of 11, stream keys, then a key offset and an order for each float
+//
+// Statistic 12 replaces 11 from cluster version 2 on. Its stream keys are a byte string that holds each key as a byte string.
 //
 // # Panes
 //

@@ -67,6 +67,10 @@ func (s *exactSum) appendBinary(data []byte) []byte {
 	return appendFloats(appendFloats(appendFloats(data, s.Unscaled), scaled[largeTerms]), scaled[smallTerms])
 }
 
+func (o entryOrder) appendBinary(data []byte) []byte {
+	return appendIntegers(data, o.Arrival, int64(o.Origin), int64(o.Position), int64(o.Occurrence))
+}
+
 func (s *summary) appendBinary(data []byte, kind statistic) []byte {
 	// The low bytes of a round number are zero, so its reversed bytes make a short integer.
 	data = appendIntegers(data, int64(s.Pane), s.Count, int64(bits.ReverseBytes64(math.Float64bits(s.Value))))
@@ -76,10 +80,14 @@ func (s *summary) appendBinary(data []byte, kind statistic) []byte {
 	case statisticVariance, statisticDeviation:
 		data = d.Squares.appendBinary(d.Sum.appendBinary(data))
 	case statisticFirst, statisticLast:
-		data = appendIntegers(appendText(data, d.Stream), d.Timestamp,
-			d.Order.Arrival, int64(d.Order.Origin), int64(d.Order.Position), int64(d.Order.Occurrence))
-	case statisticQuantile, statisticCounterRate:
+		data = d.Order.appendBinary(appendIntegers(appendText(data, d.Stream), d.Timestamp))
+	case statisticQuantile, statisticValueOrderedCounterRate:
 		data = appendIntegers(appendFloats(data, d.Values), d.Timestamps...)
+	case statisticCounterRate:
+		data = appendText(appendIntegers(appendFloats(data, d.Values), d.Timestamps...), d.Stream)
+		for _, order := range d.Orders {
+			data = order.appendBinary(appendIntegers(data, order.StreamOffset))
+		}
 	default:
 	}
 	return data
@@ -173,6 +181,20 @@ func (d *partialDecoder) readSum(s *exactSum) {
 	}
 }
 
+func (d *partialDecoder) readOrder() entryOrder {
+	return entryOrder{d.readInteger(), uint64(d.readInteger()), uint32(d.readInteger()), uint32(d.readInteger())}
+}
+
+// readSampleOrders overwrites the Stream and the Orders of target, which has its Values.
+func (d *partialDecoder) readSampleOrders(target *detail) {
+	target.Stream, target.Orders = d.readText(), target.Orders[:0]
+	for range target.Values {
+		order := sampleOrder{d.readInteger(), d.readOrder()}
+		d.require(uint64(order.StreamOffset) < uint64(len(target.Stream)))
+		target.Orders = append(target.Orders, order)
+	}
+}
+
 // readSummary overwrites the fields of s that kind uses. s must have a detail.
 func (d *partialDecoder) readSummary(s *summary, kind statistic) {
 	paneIndex := d.readInteger()
@@ -187,12 +209,15 @@ func (d *partialDecoder) readSummary(s *summary, kind statistic) {
 		d.readSum(&detail.Squares)
 	case statisticFirst, statisticLast:
 		detail.Stream, detail.Timestamp = d.readText(), d.readInteger()
-		detail.Order = entryOrder{d.readInteger(), uint64(d.readInteger()), uint32(d.readInteger()), uint32(d.readInteger())}
-	case statisticQuantile, statisticCounterRate:
+		detail.Order = d.readOrder()
+	case statisticQuantile, statisticValueOrderedCounterRate, statisticCounterRate:
 		detail.Values, detail.Timestamps = d.readFloats(detail.Values), detail.Timestamps[:0]
 		d.require(int64(len(detail.Values)) == s.Count)
-		for kind == statisticCounterRate && len(detail.Timestamps) < len(detail.Values) {
+		for kind.isCounterRate() && len(detail.Timestamps) < len(detail.Values) {
 			detail.Timestamps = append(detail.Timestamps, d.readInteger())
+		}
+		if kind == statisticCounterRate {
+			d.readSampleOrders(detail)
 		}
 	default:
 	}

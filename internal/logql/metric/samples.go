@@ -95,6 +95,10 @@ func (p *Partial) addPaneSamples(rows *block.Rows, pane *summary, paneRows []uin
 		pane.Count += int64(len(paneRows))
 	case statisticCounterRate:
 		for _, row := range paneRows {
+			pane.add(kind, getRowSample(rows, row, values))
+		}
+	case statisticValueOrderedCounterRate:
+		for _, row := range paneRows {
 			pane.add(kind, sample{value: values[row], timestamp: rows.Timestamps[row]})
 		}
 	case statisticFirst, statisticLast:
@@ -111,6 +115,12 @@ func (p *Partial) addPaneSamples(rows *block.Rows, pane *summary, paneRows []uin
 	}
 }
 
+// getRowSample requires block.PartIdentity. values is indexed by row.
+func getRowSample(rows *block.Rows, row uint32, values []float64) sample {
+	entry := rows.GetEntry(row)
+	return sample{values[row], rows.Timestamps[row], rows.GetKey(rows.FindStream(row)), getEntryOrder(&entry)}
+}
+
 // addEndpoints is add for paneRows with statisticFirst or statisticLast. Only the rows with the extreme timestamp can win.
 func (s *summary) addEndpoints(kind statistic, rows *block.Rows, paneRows []uint32, values []float64) {
 	totalCount := s.Count + int64(len(paneRows))
@@ -122,8 +132,7 @@ func (s *summary) addEndpoints(kind statistic, rows *block.Rows, paneRows []uint
 	}
 	for _, row := range paneRows {
 		if rows.Timestamps[row] == extreme {
-			entry := rows.GetEntry(row)
-			s.add(kind, sample{values[row], extreme, rows.GetKey(rows.FindStream(row)), getEntryOrder(&entry)})
+			s.add(kind, getRowSample(rows, row, values))
 		}
 	}
 	s.Count = totalCount

@@ -24,10 +24,14 @@ const (
 	statisticFirst
 	statisticLast
 	statisticQuantile
+	// statisticValueOrderedCounterRate is that of Leaf.WithoutCounterOrder.
+	statisticValueOrderedCounterRate
 	statisticCounterRate
 )
 
 func (s statistic) needsDetail() bool { return s >= statisticSum }
+
+func (s statistic) isCounterRate() bool { return s >= statisticValueOrderedCounterRate }
 
 // summary holds what one statistic needs of a set of samples. Adding and merging are associative and commutative.
 // The zero value is empty.
@@ -49,6 +53,39 @@ type detail struct {
 	// Values lists all samples for a quantile or counter rate, and Timestamps their times for a counter rate.
 	Values     []float64
 	Timestamps []int64
+	// Orders has an element for each sample of statisticCounterRate. Stream is then a sequence of encoded stream keys.
+	Orders []sampleOrder
+}
+
+// sampleOrder orders the samples of one timestamp. StreamOffset locates the key of the sample's stream in detail.Stream.
+type sampleOrder struct {
+	StreamOffset int64
+	entryOrder
+}
+
+func (d *detail) getStreamKey(order sampleOrder) []byte {
+	decoder := partialDecoder{rest: d.Stream[order.StreamOffset:]}
+	return decoder.readText()
+}
+
+// addOrder appends the order of next to d.Orders. Consecutive samples of one stream share its key.
+func (d *detail) addOrder(next sample) {
+	offset := int64(len(d.Stream))
+	if last := len(d.Orders) - 1; last >= 0 && bytes.Equal(d.getStreamKey(d.Orders[last]), next.stream) {
+		offset = d.Orders[last].StreamOffset
+	} else {
+		d.Stream = appendText(d.Stream, next.stream)
+	}
+	d.Orders = append(d.Orders, sampleOrder{offset, next.order})
+}
+
+// getCounterSample returns the listed sample with index. It has a stream and an order only if d has Orders.
+func (d *detail) getCounterSample(index int) sample {
+	listed := sample{value: d.Values[index], timestamp: d.Timestamps[index]}
+	if len(d.Orders) > 0 {
+		listed.stream, listed.order = d.getStreamKey(d.Orders[index]), d.Orders[index].entryOrder
+	}
+	return listed
 }
 
 // sample is a value with the identity that orders it.
@@ -75,14 +112,23 @@ func compareEntryOrders(a, b entryOrder) int {
 		cmp.Compare(a.Position, b.Position), cmp.Compare(a.Occurrence, b.Occurrence))
 }
 
+// compareSamples orders samples by timestamp, stream, entry order and value.
+func compareSamples(a, b sample) int {
+	if a.timestamp != b.timestamp {
+		return cmp.Compare(a.timestamp, b.timestamp)
+	}
+	return cmp.Or(bytes.Compare(a.stream, b.stream), compareEntryOrders(a.order, b.order), cmp.Compare(a.value, b.value))
+}
+
 // getDetailSize returns the approximate bytes of memory that s.Detail uses.
 func (s *summary) getDetailSize() int64 {
-	const structSize = 168
+	const structSize, sampleOrderSize = 192, 32
 	d := s.Detail
 	if d == nil {
 		return 0
 	}
-	return int64(structSize + cap(d.Stream) + 8*(d.Sum.countComponents()+d.Squares.countComponents()+cap(d.Values)+cap(d.Timestamps)))
+	return int64(structSize + cap(d.Stream) + sampleOrderSize*cap(d.Orders) +
+		8*(d.Sum.countComponents()+d.Squares.countComponents()+cap(d.Values)+cap(d.Timestamps)))
 }
 
 // reset empties s, and keeps its buffers.
@@ -112,6 +158,9 @@ func (s *summary) add(kind statistic, next sample) {
 	case statisticFirst, statisticLast:
 		s.addEndpoint(kind, next)
 	case statisticCounterRate:
+		s.Detail.addOrder(next)
+		fallthrough
+	case statisticValueOrderedCounterRate:
 		s.Detail.Timestamps = append(s.Detail.Timestamps, next.timestamp)
 		s.Detail.Values = append(s.Detail.Values, next.value)
 	case statisticQuantile:
@@ -133,12 +182,12 @@ func (s *summary) addExtreme(kind statistic, value float64) {
 	}
 }
 
-// addEndpoint orders samples by timestamp, stream, entry order and value.
+func (s *summary) getEndpoint() sample {
+	return sample{s.Value, s.Detail.Timestamp, s.Detail.Stream, s.Detail.Order}
+}
+
 func (s *summary) addEndpoint(kind statistic, next sample) {
-	order := cmp.Compare(next.timestamp, s.Detail.Timestamp)
-	if order == 0 {
-		order = cmp.Or(bytes.Compare(next.stream, s.Detail.Stream), compareEntryOrders(next.order, s.Detail.Order), cmp.Compare(next.value, s.Value))
-	}
+	order := compareSamples(next, s.getEndpoint())
 	if s.Count == 0 || (order < 0) == (kind == statisticFirst) {
 		s.Value = next.value
 		s.Detail.Timestamp = next.timestamp
@@ -161,7 +210,12 @@ func (s *summary) merge(kind statistic, other *summary) {
 	case statisticMin, statisticMax:
 		s.addExtreme(kind, other.Value)
 	case statisticFirst, statisticLast:
-		s.addEndpoint(kind, sample{other.Value, other.Detail.Timestamp, other.Detail.Stream, other.Detail.Order})
+		s.addEndpoint(kind, other.getEndpoint())
+	case statisticCounterRate:
+		for index := range other.Detail.Orders {
+			s.Detail.addOrder(other.Detail.getCounterSample(index))
+		}
+		fallthrough
 	default:
 		s.Detail.Sum.addSum(&other.Detail.Sum)
 		s.Detail.Squares.addSum(&other.Detail.Squares)
@@ -171,7 +225,7 @@ func (s *summary) merge(kind statistic, other *summary) {
 	s.Count += other.Count
 }
 
-// getValue returns a statistic other than statisticQuantile and statisticCounterRate, which have their own windows.
+// getValue returns a statistic before statisticQuantile. The others have their own windows.
 func (s *summary) getValue(kind statistic) float64 {
 	switch kind {
 	case statisticCount:

@@ -17,7 +17,7 @@ func (p *Partial) newWindowFunction(panes []summary) windowFunction {
 		return newSelectionWindow(panes, l.node.Quantile)
 	case l.statistic == statisticQuantile:
 		return newQuantileWindow(panes, l.node.Quantile)
-	case l.statistic == statisticCounterRate:
+	case l.statistic.isCounterRate():
 		return newCounterWindow(panes, l.node.Range)
 	default:
 		return newSummaryWindow(panes, l.statistic, l.divisor)
@@ -94,19 +94,10 @@ func getSampleOffsets(panes []summary) []int {
 	return offsets
 }
 
-// newCounterWindow computes the per-second increase of a counter, as the function rate of Prometheus does. Samples with
-// equal timestamps are ordered by value, so they never count as a reset.
+// newCounterWindow computes the per-second increase of a counter, as the function rate of Prometheus does.
 func newCounterWindow(panes []summary, length time.Duration) windowFunction {
 	offsets := getSampleOffsets(panes)
-	samples := make([]Point, 0, offsets[len(panes)])
-	for _, pane := range panes {
-		for index, value := range pane.Detail.Values {
-			samples = append(samples, Point{pane.Detail.Timestamps[index], value})
-		}
-	}
-	slices.SortFunc(samples, func(a, b Point) int {
-		return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Value, b.Value))
-	})
+	samples := sortCounterSamples(panes, offsets[len(panes)])
 	// resets holds the value before each reset. resetsBefore[i] counts the resets up to sample i.
 	var resets []summary
 	resetsBefore := make([]int32, len(samples))
@@ -130,6 +121,33 @@ func newCounterWindow(panes []summary, length time.Duration) windowFunction {
 		}
 		return extrapolateIncrease(samples[oldest:newest+1], increase, endTime, length) / length.Seconds(), true
 	}
+}
+
+// sortCounterSamples returns the sampleCount samples of panes in the order of compareSamples. The panes that all windows share
+// interleave in time.
+func sortCounterSamples(panes []summary, sampleCount int) []Point {
+	type sampleReference struct {
+		timestamp int64
+		detail    *detail
+		index     int
+	}
+	references := make([]sampleReference, 0, sampleCount)
+	for _, pane := range panes {
+		for index, timestamp := range pane.Detail.Timestamps {
+			references = append(references, sampleReference{timestamp, pane.Detail, index})
+		}
+	}
+	slices.SortFunc(references, func(a, b sampleReference) int {
+		if a.timestamp != b.timestamp {
+			return cmp.Compare(a.timestamp, b.timestamp)
+		}
+		return compareSamples(a.detail.getCounterSample(a.index), b.detail.getCounterSample(b.index))
+	})
+	samples := make([]Point, sampleCount)
+	for index, reference := range references {
+		samples[index] = Point{reference.timestamp, reference.detail.Values[reference.index]}
+	}
+	return samples
 }
 
 // extrapolateIncrease extends increase to each bound of the window that is near a sample, and otherwise by half of

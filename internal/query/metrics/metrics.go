@@ -12,7 +12,7 @@
 //     and those of the base that a probe finds. Equal digests make a copy.
 //  3. The workers of the overlay aggregate its duplicates, which the coordinator subtracts.
 //
-// No subtraction restores a first or last sample. Those functions have no base and aggregate nothing in step 1. Their step 3
+// No subtraction restores a first or last sample, or a counter's order. Those functions have no base and aggregate nothing in step 1. Their step 3
 // aggregates everything but the duplicates.
 //
 // An overlay with too many fingerprints or copies for the coordinator's memory is divided into cells. All copies of an
@@ -40,6 +40,7 @@ import (
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 // DefaultMaxSeries is the default of Config.MaxSeries.
@@ -61,6 +62,8 @@ type Config struct {
 	DiskCache *diskcache.Cache
 	// NewSum serves the tasks of ComputeSum.
 	NewSum SumFactory
+	// Versions is required by a Service.
+	Versions *version.Gate
 }
 
 func (c Config) getLimits(checkpoint func() error) logql.Limits {
@@ -81,6 +84,8 @@ type Request struct {
 	SkipsCachedResults bool
 	// retainedRange is getTimeRange without the expired part, so that all leaves have one cutoff.
 	retainedRange model.TimeRange
+	// hasCounterOrder is leafName.HasCounterOrder for all leaves.
+	hasCounterOrder bool
 }
 
 // Result is the answer to a Request.
@@ -116,6 +121,7 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 		return Result{}, err
 	}
 	request.CurrentTime = cmp.Or(request.CurrentTime, s.coordinator.GetCurrentTime())
+	request.hasCounterOrder = s.config.Versions.IsActive(counterOrderFeature)
 	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
 	needsPasses := false
 	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) (err error) {
@@ -158,7 +164,10 @@ func (r *Request) getTimeRange() model.TimeRange {
 }
 
 func (r *Request) getLeafName(index int) leafName {
-	return leafName{Query: r.Query.GetCanonical(r.CurrentTime), Index: index, Steps: r.Steps, SkipsCachedResults: r.SkipsCachedResults}
+	return leafName{
+		Query: r.Query.GetCanonical(r.CurrentTime), Index: index, Steps: r.Steps, SkipsCachedResults: r.SkipsCachedResults,
+		HasCounterOrder: r.hasCounterOrder,
+	}
 }
 
 // evaluateWhole answers request with one scan for each leaf.

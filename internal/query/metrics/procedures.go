@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/storage/summary"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 )
 
 const (
@@ -53,6 +54,20 @@ type leafName struct {
 	IsReduced bool `cbor:"5,keyasint,omitempty"`
 	// SkipsCachedResults is as in Request.
 	SkipsCachedResults bool `cbor:"6,keyasint,omitempty"`
+	// HasCounterOrder means that counterOrderFeature is active.
+	HasCounterOrder bool `cbor:"7,keyasint,omitempty" since:"2"`
+}
+
+// counterOrderFeature adds the entry order to the samples of rate_counter.
+var counterOrderFeature = version.Feature{Name: "the entry order in rate_counter", Version: 2}
+
+// getLeaf requires that n.Index is a leaf of query.
+func (n leafName) getLeaf(query *logql.Query) *logql.Leaf {
+	leaf := query.Metric.Leaves()[n.Index]
+	if !n.HasCounterOrder {
+		return leaf.WithoutCounterOrder()
+	}
+	return leaf
 }
 
 func (n leafName) parseLeaf() (*logql.Leaf, error) {
@@ -63,7 +78,7 @@ func (n leafName) parseLeaf() (*logql.Leaf, error) {
 	if parsed.Metric == nil || n.Index < 0 || n.Index >= len(parsed.Metric.Leaves()) {
 		return nil, status.Errorf(status.InvalidArgument, "query has no leaf with index %d", n.Index)
 	}
-	return parsed.Metric.Leaves()[n.Index], n.Steps.Validate()
+	return n.getLeaf(parsed), n.Steps.Validate()
 }
 
 type scanParameters struct {

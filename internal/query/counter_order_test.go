@@ -1,0 +1,60 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query"
+	"ringlog/internal/version"
+)
+
+// newResetCounterCluster stores the samples 99 | 100, 0 | 1, of which the second and the third have one timestamp.
+func newResetCounterCluster(t *testing.T, active version.Cluster) *testCluster {
+	c := newTestCluster(t, 3, func(config *query.Config) {
+		config.Versions = version.NewGate(version.Supported)
+		config.Versions.RaiseVersion(active)
+	})
+	for index, value := range []int{99, 100, 0, 1} {
+		c.pushCounterSample(index%partitionCount, (index+1)/2, value, int64(1+index))
+	}
+	return c
+}
+
+func (c *testCluster) pushCounterSample(partition, second, value int, arrival int64) {
+	entry := model.Entry{Timestamp: testRange.Max - int64(2-second)*int64(time.Second), Line: fmt.Appendf(nil, "n=%d", value), Arrival: arrival}
+	c.pushRuns(partition, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{entry}})
+}
+
+func (c *testCluster) requireCounterRate(state string, expected float64) {
+	c.t.Helper()
+	request := newInstantRequest(`rate_counter({app="web"} | logfmt | unwrap n [3s])`)
+	series := mustSucceed(c.queriers[0].Metrics.QueryMetric(c.t.Context(), request)).Series
+	if len(series) != 1 || math.Abs(series[0].Points[0].Value-expected) > 1e-9 {
+		c.t.Errorf("%s: expected the rate %v, actual %v", state, expected, series)
+	}
+}
+
+func TestCounterRateOrdersEqualTimestampsByFirstArrival(t *testing.T) {
+	c := newResetCounterCluster(t, 2)
+	// The increase is 2 in 2 s. The gap of 1 s before the first sample adds half of the average interval.
+	const expected = 2 * (2 + 1.0/3) / 2 / 3
+	c.requireCounterRate("unflushed", expected)
+	c.pushCounterSample(0, 1, 100, 9)
+	c.requireCounterRate("resent", expected)
+	c.flushAll(0)
+	c.requireCounterRate("flushed", expected)
+	for partition := range partitionCount {
+		c.publishPartition(partition)
+	}
+	c.compactAll()
+	c.pushCounterSample(2, 1, 100, 10)
+	c.requireCounterRate("compacted and resent", expected)
+}
+
+// Workers of cluster version 1 send no entry order, so the samples are 99 | 0, 100 | 1.
+func TestCounterRateUsesThePartialsOfClusterVersion1UntilTheUpgradeIsFinalized(t *testing.T) {
+	newResetCounterCluster(t, 1).requireCounterRate("unflushed", 101*(2+1.0/3)/2/3)
+}
