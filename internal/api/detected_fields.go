@@ -52,6 +52,8 @@ type detectedField struct {
 	JSONPath []string `json:"jsonPath,omitempty"`
 
 	valueHashes map[uint64]struct{}
+	// excludedTypes has the bit of each index of typeTests that some value fails.
+	excludedTypes uint8
 }
 
 // fieldSample holds the fields of some entries, by name. It shares no memory with what a parser has extracted.
@@ -95,7 +97,7 @@ func (s *fieldSample) addEntry(entry *logql.Entry) {
 	}
 	parser, fields := logql.ExtractFields([]byte(entry.Line))
 	for _, field := range fields {
-		if entry.Stream.Get(field.Name) != "" || entry.Metadata.Get(field.Name) != "" {
+		for entry.HasStoredLabel(field.Name) {
 			field.Name += model.CollisionSuffix
 		}
 		s.addValue(parser, field)
@@ -132,43 +134,44 @@ func (s *fieldSample) addValue(parser string, extracted logql.Field) {
 			s.listedValues[strings.Clone(extracted.Value)] = struct{}{}
 		}
 		field.Cardinality++
-		field.Type = uniteTypes(field.Type, detectType(extracted.Value))
+		field.narrowType(extracted.Value)
 		s.valueCount++
 	}
 }
 
-func detectType(value string) fieldType {
-	if strings.EqualFold(value, "true") || strings.EqualFold(value, "false") {
-		return typeBoolean
-	}
-	// The parsers below also accept words such as "Inf" and "NaN".
-	if !strings.ContainsAny(value, "0123456789") {
-		return typeString
-	}
-	if _, err := strconv.ParseInt(value, 10, 64); err == nil {
-		return typeInt
-	}
-	if _, err := strconv.ParseFloat(value, 64); err == nil {
-		return typeFloat
-	}
-	if _, err := time.ParseDuration(value); err == nil {
-		return typeDuration
-	}
-	if _, err := logql.ParseBytes(value); err == nil {
-		return typeBytes
-	}
-	return typeString
+// typeTests is ordered from the narrowest type. A value can pass several tests, as 0 and 512 do.
+var typeTests = []struct {
+	name    fieldType
+	isValid func(value string) bool
+}{
+	{typeBoolean, func(value string) bool { return strings.EqualFold(value, "true") || strings.EqualFold(value, "false") }},
+	{typeInt, newNumberTest(func(value string) (int64, error) { return strconv.ParseInt(value, 10, 64) })},
+	{typeFloat, newNumberTest(func(value string) (float64, error) { return strconv.ParseFloat(value, 64) })},
+	{typeDuration, newNumberTest(time.ParseDuration)},
+	{typeBytes, newNumberTest(logql.ParseBytes)},
 }
 
-// uniteTypes returns the type of a field that has values of both types. known is "" for a field without values.
-func uniteTypes(known, added fieldType) fieldType {
-	switch {
-	case known == "" || known == added:
-		return added
-	case known == typeInt && added == typeFloat, known == typeFloat && added == typeInt:
-		return typeFloat
+func newNumberTest[Number any](parse func(string) (Number, error)) func(string) bool {
+	return func(value string) bool {
+		// The parsers also accept words such as "Inf" and "NaN".
+		if !strings.ContainsAny(value, "0123456789") {
+			return false
+		}
+		_, err := parse(value)
+		return err == nil
 	}
-	return typeString
+}
+
+// narrowType sets f.Type to the first type that value and all earlier values have.
+func (f *detectedField) narrowType(value string) {
+	f.Type = typeString
+	for index, test := range slices.Backward(typeTests) {
+		if bit := uint8(1) << index; f.excludedTypes&bit == 0 && test.isValid(value) {
+			f.Type = test.name
+		} else {
+			f.excludedTypes |= bit
+		}
+	}
 }
 
 // serveDetectedFields lists the values of the field in the path, or the fields if the path has none.
@@ -185,7 +188,7 @@ func (s *server) serveDetectedFields(writer http.ResponseWriter, request *http.R
 		return parameters.err
 	}
 	result, err := s.Querier.Logs.QueryLogs(request.Context(), logs.Request{
-		Tenant: tenantID, Query: query, TimeRange: model.TimeRange{Min: start, Max: end - 1}, Limit: lineLimit,
+		Tenant: tenantID, Query: query, TimeRange: model.TimeRange{Min: start, Max: end - 1}, Limit: lineLimit, ListsRemovedNames: true,
 	})
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/status"
 )
@@ -22,6 +23,28 @@ func runAdmitted(t *testing.T, s *server, serve func(ctx context.Context) error)
 	return s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
 		return serve(request.Context())
 	})(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), "acme")
+}
+
+func TestDetectedFieldsHaveTheNamesAndTypesThatAFilterAccepts(t *testing.T) {
+	for _, stages := range []string{"| json", "| json | drop app", "| keep took", `| label_format app="other"`} {
+		query, err := logql.Parse(`{app="shop"} ` + stages)
+		if err != nil {
+			t.Fatal(err)
+		}
+		processor, sample := query.Log.NewProcessor(), fieldSample{fields: map[string]*detectedField{}}
+		processor.ListsRemovedNames = true
+		processor.SetStream(model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: "shop"}}))
+		for _, line := range []string{`{"app":"a","took":0,"size":512,"share":1,"mixed":"1s"}`, `{"took":"250ms","size":"2KB","share":0.5,"mixed":2}`} {
+			sample.addEntry(new(processor.Materialize(&model.Entry{Line: []byte(line)})))
+		}
+		for name, expected := range map[string]fieldType{
+			"app_extracted": typeString, "took": typeDuration, "size": typeBytes, "share": typeFloat, "mixed": typeString,
+		} {
+			if field := sample.fields[name]; field == nil || field.Type != expected {
+				t.Errorf("%s: expected the field %s with the type %s, actual %+v", stages, name, expected, field)
+			}
+		}
+	}
 }
 
 func TestFieldSampleEndsAtTheQueryDeadline(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 )
 
 var numberFunctions = template.FuncMap{
-	"add": newFoldFunction(toInt64, func(a, b int64) int64 { return a + b }),
-	"sub": newFoldFunction(toInt64, func(a, b int64) int64 { return a - b }),
-	"mul": newFoldFunction(toInt64, func(a, b int64) int64 { return a * b }),
-	"div": newFoldFunction(toInt64, func(a, b int64) int64 { return a / b }),
+	"add": newExactFoldFunction((*big.Int).Add),
+	"sub": newExactFoldFunction((*big.Int).Sub),
+	"mul": newExactFoldFunction((*big.Int).Mul),
+	"div": newExactFoldFunction((*big.Int).Quo),
 	"mod": newFoldFunction(toInt64, func(a, b int64) int64 { return a % b }),
 	"max": newFoldFunction(toInt64, func(a, b int64) int64 { return max(a, b) }),
 	"min": newFoldFunction(toInt64, func(a, b int64) int64 { return min(a, b) }),
@@ -48,6 +48,17 @@ func newFoldFunction[Number any](convert func(any) Number, combine func(a, b Num
 		}
 		return result
 	}
+}
+
+// newExactFoldFunction is newFoldFunction for integers. Its function panics if a result exceeds 64 bits.
+func newExactFoldFunction(combine func(result, a, b *big.Int) *big.Int) func(any, ...any) int64 {
+	return newFoldFunction(toInt64, func(a, b int64) int64 {
+		result := big.NewInt(a)
+		if combine(result, result, big.NewInt(b)); !result.IsInt64() {
+			panic(fmt.Errorf("the result %v exceeds the range of a 64-bit signed integer", result))
+		}
+		return result.Int64()
+	})
 }
 
 func newConverter(valueType syntax.ValueType) func(any) (float64, error) {
@@ -101,10 +112,17 @@ func toInt(value any) int { return int(toInt64(value)) }
 
 // roundToDigits rounds away from zero if the remaining fraction is at least the threshold, which defaults to 0.5.
 func roundToDigits(value, digits any, thresholds ...float64) float64 {
-	threshold, scale := append(thresholds, 0.5)[0], math.Pow10(toInt(digits))
-	whole, fraction := math.Modf(toFloat(value) * scale)
+	const maxDigitCount = 1000 // It exceeds the exponent of every float.
+	threshold, digitCount, number := append(thresholds, 0.5)[0], min(max(toInt(digits), -maxDigitCount), maxDigitCount), toFloat(value)
+	// No negative power of ten is exact.
+	scaled := number * math.Pow10(max(digitCount, 0)) / math.Pow10(max(-digitCount, 0))
+	if math.IsNaN(scaled) || math.Abs(scaled) >= 1<<53 {
+		return number // It has no further digits.
+	}
+	whole, fraction := math.Modf(scaled)
 	if fraction != 0 && math.Abs(fraction) >= threshold {
 		whole += math.Copysign(1, fraction)
 	}
-	return whole / scale
+	rounded, _ := strconv.ParseFloat(fmt.Sprintf("%.0fe%d", whole, -digitCount), 64) // An overflow gives an infinity.
+	return rounded
 }

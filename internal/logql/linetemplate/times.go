@@ -2,6 +2,7 @@ package linetemplate
 
 import (
 	"fmt"
+	"math/big"
 	"strconv"
 	"text/template"
 	"time"
@@ -11,9 +12,16 @@ var timeFunctions = template.FuncMap{
 	"date":            formatTime,
 	"toDate":          func(layout, text string) timeValue { return parseTime(layout, text, time.UTC) },
 	"unixEpoch":       func(instant timeValue) string { return strconv.FormatInt(instant.Unix(), 10) },
-	"unixEpochMillis": func(instant timeValue) string { return strconv.FormatInt(instant.UnixMilli(), 10) },
-	"unixEpochNanos":  func(instant timeValue) string { return strconv.FormatInt(instant.UnixNano(), 10) },
+	"unixEpochMillis": func(instant timeValue) string { return formatUnixTime(instant, time.Millisecond) },
+	"unixEpochNanos":  func(instant timeValue) string { return formatUnixTime(instant, time.Nanosecond) },
 	"unixToTime":      parseUnixTime,
+}
+
+// formatUnixTime returns the number of units since 1970, which can exceed 64 bits.
+func formatUnixTime(instant timeValue, unit time.Duration) string {
+	count := big.NewInt(instant.Unix())
+	count.Mul(count, big.NewInt(int64(time.Second/unit)))
+	return count.Add(count, big.NewInt(int64(instant.Nanosecond())/int64(unit))).String()
 }
 
 // formatTime formats a time, or a number of Unix seconds, in UTC.

@@ -11,6 +11,7 @@ import (
 // A vector aggregation can have a small result and an operand that exceeds the limits, as the top ten of millions of users
 // has. It then evaluates its operand in passes, each for one range of the hash of the key labels (findKeyLabels), and keeps only
 // its own result in between. Each series lies in one pass, so the result is exact. Each pass scans the leaves again.
+// An operand without key labels takes one pass, which only memory bounds.
 
 const (
 	// probeBucketCount is the width of the first pass, whose size gives the width of the second.
@@ -52,7 +53,7 @@ func (p *Plan) compileReduction(
 	getInput, err := p.compile(operand)
 	evaluateWhole := newUnary(getInput, transform)
 	keyLabels := findKeyLabels(operand)
-	if err != nil || syntax.IsScalar(operand) || isOneGroup(&keyLabels) {
+	if err != nil || syntax.IsScalar(operand) {
 		return evaluateWhole, err
 	}
 	p.supportsPasses = true
@@ -88,8 +89,10 @@ func (p *Plan) compileReduction(
 
 func (e *evaluator) runPasses(runPass func(*evaluator, reducer) error, keyLabels syntax.Grouping, result reducer) ([]Series, error) {
 	width := probeBucketCount
-	if len(e.filters) > 0 {
-		width = hashBucketCount // The enclosing aggregation plans its passes so that they fit.
+	isDivisible := !isOneGroup(&keyLabels)
+	// An enclosing aggregation that divides its operand plans its passes so that they fit.
+	if !isDivisible || slices.ContainsFunc(e.filters, func(filter SeriesFilter) bool { return filter.Without || len(filter.Names) > 0 }) {
+		width = hashBucketCount
 	}
 	maxWidth := hashBucketCount
 	for firstBucket := 0; firstBucket < hashBucketCount; {
@@ -104,7 +107,7 @@ func (e *evaluator) runPasses(runPass func(*evaluator, reducer) error, keyLabels
 		}
 		tracked := &trackedReducer{reducer: result}
 		err := runPass(pass, tracked)
-		if IsLimitError(err) && width > 1 && !tracked.isModified {
+		if IsLimitError(err) && isDivisible && width > 1 && !tracked.isModified {
 			maxWidth = width / 2
 			width /= widthDivisor
 			continue

@@ -23,7 +23,7 @@ type Plan struct {
 	tree   syntax.Expr
 	root   operator
 	leaves []*Leaf
-	// supportsPasses is set if the operand of some vector aggregation has key labels.
+	// supportsPasses is set if some vector aggregation has a vector as its operand.
 	supportsPasses bool
 }
 

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"slices"
+	"strings"
 
 	"ringlog/internal/model"
 )
@@ -13,6 +14,8 @@ type Entry struct {
 	Line      string
 	// Parsed also holds the labels that label_format set, and the error labels.
 	Stream, Metadata, Parsed model.Labels
+	// RemovedNames lists the stored labels that Stream and Metadata lack, if Processor.ListsRemovedNames is set.
+	RemovedNames []string
 }
 
 // Labels returns the union of the three label sets.
@@ -24,7 +27,17 @@ func (e Entry) Labels() model.Labels {
 
 // EstimateBytes approximates the memory of e, without its stream labels, which many entries share.
 func (e *Entry) EstimateBytes() int {
-	return len(e.Line) + EstimateLabelBytes(e.Metadata) + EstimateLabelBytes(e.Parsed)
+	size := len(e.Line) + EstimateLabelBytes(e.Metadata) + EstimateLabelBytes(e.Parsed)
+	for _, name := range e.RemovedNames {
+		size += len(name) + LabelOverheadBytes
+	}
+	return size
+}
+
+// HasStoredLabel reports whether a parser would rename a field with name. It needs e.RemovedNames.
+func (e *Entry) HasStoredLabel(name string) bool {
+	_, isRemoved := slices.BinarySearch(e.RemovedNames, name)
+	return isRemoved || e.Stream.Get(name) != "" || e.Metadata.Get(name) != ""
 }
 
 // EstimateLabelBytes approximates the memory of labels.
@@ -37,6 +50,9 @@ func EstimateLabelBytes(labels model.Labels) (size int) {
 
 // Processor evaluates a log query on entries. It serves one goroutine.
 type Processor struct {
+	// ListsRemovedNames makes Materialize set Entry.RemovedNames.
+	ListsRemovedNames bool
+
 	pipeline *Pipeline
 	key      model.StreamKey
 	filter   *program
@@ -113,13 +129,36 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 		p.full.loader.load(final, entry)
 		final.setError(errLabelLimit)
 	}
-	return Entry{
+	materialized := Entry{
 		Timestamp: entry.Timestamp,
 		Line:      string(final.line),
 		Stream:    p.copyStreamLabels(final),
 		Metadata:  copyMetadata(final, entry.Level),
 		Parsed:    final.copyLabels(categoryParsed),
 	}
+	if p.ListsRemovedNames {
+		materialized.RemovedNames = p.listRemovedNames(entry, &materialized)
+	}
+	return materialized
+}
+
+// listRemovedNames returns the sorted names of the labels of stored that materialized lacks. The loader omits those that no
+// stage reads or keeps, so the state does not show them.
+func (p *Processor) listRemovedNames(stored *model.Entry, materialized *Entry) (names []string) {
+	addName := func(name string) {
+		if !materialized.HasStoredLabel(name) {
+			names = append(names, name)
+		}
+	}
+	addName(model.DetectedLevelLabel)
+	for _, label := range p.key.Labels() {
+		addName(strings.Clone(label.Name))
+	}
+	for name := range stored.Metadata.All() {
+		addName(string(name))
+	}
+	slices.Sort(names)
+	return names
 }
 
 // maxSharedStreams bounds the streams whose labels a Processor remembers.

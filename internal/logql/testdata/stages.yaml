@@ -152,6 +152,14 @@
 - {line: '[NaN,-Infinity,1e400,"é\n",true,null,{}]', stages: '| line_format `{{fromJson __line__}}`', output: "[NaN -Infinity 1e400 é\n true <nil> map[]]"}
 - {line: '{"a":1} x', stages: '| line_format `{{if fromJson __line__}}valid{{else}}invalid{{end}}`', output: invalid}
 - {line: '18446744073709551615', stages: '| line_format `{{add __line__ 0}}`', labels: {__error__: TemplateFormatErr}}
+- {line: '9223372036854775807', stages: '| line_format `{{add __line__ 1}}`', labels: {__error__: TemplateFormatErr}}
+- {line: '9223372036854775807', stages: '| line_format `{{mul __line__ 2}}`', labels: {__error__: TemplateFormatErr}}
+- {line: '-9223372036854775808', stages: '| line_format `{{sub __line__ 1}}`', labels: {__error__: TemplateFormatErr}}
+- {line: '-9223372036854775808', stages: '| line_format `{{div __line__ -1}}`', labels: {__error__: TemplateFormatErr}}
+- line: '4127647'
+  stages: '| line_format `{{round __line__ -5}} {{round 1.5e300 20}} {{round 2.5 400}} {{round 2.5 -400}} {{round 1.26e-30 31}} {{round -2.5 0}}`'
+  output: '4.1e+06 1.5e+300 2.5 0 1.3e-30 -3'
+- {line: '2300-01-01', stages: '| line_format `{{toDate "2006-01-02" __line__ | unixEpochNanos}}`', output: '10413792000000000000'}
 
 # Addresses.
 - {line: '64:ff9b::192.0.2.7', stages: '|= ip("192.0.2.7")', dropped: true}

@@ -49,6 +49,8 @@ type Request struct {
 	Arrivals *model.TimeRange
 	// CurrentTime is the value of now in templates, in Unix nanoseconds. The default is the time of each call of the Service.
 	CurrentTime int64
+	// ListsRemovedNames is as in logql.Processor.
+	ListsRemovedNames bool
 }
 
 // Result is the answer to a Request.
@@ -92,7 +94,7 @@ func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result
 		request.CurrentTime = request.Cursor.CurrentTime
 	}
 	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery) error {
-		output := materializer{logQuery: running, pipeline: request.Query.WithCurrentTime(request.CurrentTime).Log}
+		output := materializer{logQuery: running, pipeline: request.Query.WithCurrentTime(request.CurrentTime).Log, listsRemovedNames: request.ListsRemovedNames}
 		err := running.findEntries(ctx, &request, func(page []*candidate) error { return output.addPage(ctx, page) })
 		if err != nil {
 			return err

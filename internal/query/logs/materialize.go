@@ -16,6 +16,8 @@ type materializer struct {
 	*logQuery
 	pipeline *logql.Pipeline
 	entries  []logql.Entry
+	// listsRemovedNames is that of the Request.
+	listsRemovedNames bool
 	// The size of the result is the greater of two estimates: with the stored keys and metadata, and with the decoded labels.
 	storedBytes, decodedBytes int64
 }
@@ -27,6 +29,7 @@ func (m *materializer) addPage(ctx context.Context, candidates []*candidate) err
 	}
 	m.entries = slices.Grow(m.entries, len(candidates))
 	processor, index := m.pipeline.NewProcessor(), 0
+	processor.ListsRemovedNames = m.listsRemovedNames
 	return m.query.RunWithLabelMemory(ctx, func(labels *plan.LabelMemory) error {
 		return m.query.RunWithCPU(ctx, func(checkpoint func() error) error {
 			processor.SetCheckpoint(labels.WrapCheckpoint(processor.GetLabelBytes, checkpoint))
