@@ -31,13 +31,19 @@ func getLevelOrigin(stream *currentStream, metadata *metadataSummary, line []byt
 
 // HasChangedLevel reports whether the release that had the rules of this file may have stored a copy of entry with another level.
 func HasChangedLevel(key model.StreamKey, entry *model.Entry) bool {
+	level, isKnown := GetEarlierLevel(key, entry)
+	return !isKnown || level != entry.Level
+}
+
+// GetEarlierLevel returns the level that the release with the rules of this file gives a copy of entry.
+func GetEarlierLevel(key model.StreamKey, entry *model.Entry) (_ model.Level, isKnown bool) {
 	if entry.Origin == 1+uint64(entry.Level) {
-		return false // The client has set the level.
+		return entry.Level, true // The client has set the level.
 	}
 	var pairs []metadataPair
 	for name, value := range entry.Metadata.All() {
 		if string(name) == truncationMarker {
-			return true // A level field may have been dropped.
+			return 0, false // A level field may have been dropped.
 		}
 		pairs = append(pairs, metadataPair{name: name, value: value})
 	}
@@ -47,7 +53,7 @@ func HasChangedLevel(key model.StreamKey, entry *model.Entry) bool {
 	if implied == noLevel {
 		implied = getImpliedLineLevel(viewString(entry.Line))
 	}
-	return implied != entry.Level
+	return implied, true
 }
 
 // getImpliedLabelLevel returns the level of the first level field among labels, or noLevel.

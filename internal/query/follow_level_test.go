@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
+	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/tail"
@@ -93,23 +93,32 @@ func TestI1FollowerPassesAResendWithItsFirstLevel(t *testing.T) {
 	}
 }
 
+// The earlier release gives these lines the level unknown.
 func TestFollowerPassesAResendWhoseFirstLevelAloneMatches(t *testing.T) {
 	f := newFollowTest(t)
-	pushCopy := func(partition int, level model.Level) {
-		entry := model.Entry{Timestamp: testStart + 100, Line: []byte("100"), Arrival: f.arrival + f.getArrivalOffset(), Level: level}
+	pushCopy := func(partition int, number int64, level model.Level) {
+		entry := model.Entry{Timestamp: testStart + number, Line: fmt.Append(nil, number), Arrival: f.arrival + f.getArrivalOffset(), Level: level}
 		f.pushRuns(partition, model.Run{Key: newKey("app", "resent"), Entries: []model.Entry{entry}})
 	}
-	pushCopy(0, model.LevelInfo)
-	f.request = newLogRequest(`{app="resent"} | detected_level="info"`, logs.Backward, 1)
+	pushCopy(0, 100, model.LevelUnknown)
+	pushCopy(0, 98, model.LevelUnknown)
+	f.request = newLogRequest(`{app="resent"} | detected_level="unknown"`, logs.Backward, 1)
 	f.request.TimeRange.Min = testStart + 101 // The backlog is empty.
+	f.clock.advance(time.Minute)
 	f.openFollower()
-	pushCopy(1, model.LevelError)
-	knownbug.Expect(t, "A tail with a level filter can omit a resend", func() error {
-		if lines := mustSucceed(f.readLines()); !slices.Equal([]string{"100"}, lines) {
-			return fmt.Errorf("expected line 100, actual %q", lines)
-		}
-		return nil
-	})
+	pushCopy(1, 100, model.LevelError)
+	pushCopy(1, 99, model.LevelError) // It has no earlier copy.
+	f.requireLines("100")
+	pushCopy(1, 98, model.LevelError)
+	f.flushAll(300)
+	f.requireLines("98")
+
+	// A line that neither level lets pass does not reach the coordinator, which would report it after a failed lookup.
+	f.request.Query = mustSucceed(logql.Parse(`{app="resent"} | detected_level="warn"`))
+	f.openFollower()
+	defer f.failLevel0Reads()()
+	pushCopy(1, 100, model.LevelError)
+	f.requireLines()
 }
 
 func TestFollowerReportsAResendWhoseFirstLevelIsUnreadable(t *testing.T) {

@@ -63,7 +63,7 @@ for a slow bucket, to replace a better level by a worse one. It was not built at
 
 It is now, since a tail and a query must agree. The tail looks up the first copies of the new lines that the check selects, by timestamp and identity,
 and takes their level; a filter on the level is evaluated on the first copy. Lines of the last 20 minutes need no bucket. If the lookup fails, they are
-reported as dropped. A tail that filters by the first level does not see the resend: that entry was stored before the tail, or is sent from its first copy.
+reported as dropped. A tail that filters by the first level [gets the resend too](../bugs/tail/level-filter-omits-a-resend.md).
 
 ## Colons
 

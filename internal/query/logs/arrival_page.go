@@ -32,6 +32,8 @@ type SourcedEntry struct {
 	// Identity is the result of HashIdentity.
 	Identity uint64
 	Source   *plan.Source
+	// IsRejected means that the query rejects this copy, but would keep an earlier one with the level of an earlier release.
+	IsRejected bool
 	// sourceIndex replaces Source on a worker.
 	sourceIndex int
 }

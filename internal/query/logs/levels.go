@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"ringlog/internal/block"
+	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
 	"ringlog/internal/query/plan"
@@ -80,6 +81,18 @@ func (s *Service) FindEarlierLevels(ctx context.Context, request Request, entrie
 		}
 	}
 	return earlier, err
+}
+
+// matchesEarlierLevel reports whether processor would keep entry with another level that an earlier release may have given it.
+func matchesEarlierLevel(processor *logql.Processor, key model.StreamKey, entry model.Entry) bool {
+	storedLevel := entry.Level
+	earlierLevel, isKnown := push.GetEarlierLevel(key, &entry)
+	for entry.Level = range model.LevelCount {
+		if entry.Level != storedLevel && (!isKnown || entry.Level == earlierLevel) && processor.Matches(&entry) {
+			return true
+		}
+	}
+	return false
 }
 
 func indexByIdentity(entries []StoredEntry) map[uint64]*model.Entry {

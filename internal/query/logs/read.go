@@ -2,6 +2,7 @@ package logs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -71,6 +72,8 @@ type readParameters struct {
 	End    arrivalPosition `cbor:"5,keyasint"`
 	// MaxBytes, if positive, is the size from which the task lowers End.
 	MaxBytes int64 `cbor:"6,keyasint"`
+	// AddsEarlierLevels adds the entries with SourcedEntry.IsRejected. It is not gated: a worker that ignores it only omits those.
+	AddsEarlierLevels bool `cbor:"7,keyasint,omitempty" since:"2"`
 }
 
 // readResult refers to a source by its index among the task's sections, followed by Records.
@@ -83,6 +86,8 @@ type readResult struct {
 	Pushes        []PushSummary   `cbor:"5,keyasint"`
 	// ArrivalRanges has an element for each source. It may include entries that the pipeline rejects.
 	ArrivalRanges []model.TimeRange `cbor:"6,keyasint"`
+	// RejectedIndexes is sorted, and lists the Candidates with SourcedEntry.IsRejected.
+	RejectedIndexes []int `cbor:"7,keyasint,omitempty" since:"2"`
 }
 
 type resultRecord struct {
@@ -112,6 +117,7 @@ func (s *Service) newReadParameters(request *Request, mode readMode, filter Arri
 	return readParameters{
 		Scan: scanParameters{Query: s.getCanonical(request), Cell: s.getTailScope(request), Direction: Forward, Limit: math.MaxInt32},
 		Mode: mode, Filter: filter, From: getPushStart(filter.First), End: getPushStart(math.MaxInt64),
+		AddsEarlierLevels: mode != readArrivalRanges && request.Query.Log.FiltersByLevel(),
 	}
 }
 
@@ -170,6 +176,7 @@ func collectPage(ctx context.Context, query *plan.Query, parameters readParamete
 			for index, found := range result.Candidates {
 				added := newSourcedEntry(StoredEntry{found.Key, found.getEntry()})
 				added.Source = resolved[result.SourceIndexes[index]]
+				_, added.IsRejected = slices.BinarySearch(result.RejectedIndexes, index)
 				page.addEntry(added)
 			}
 			return query.ReserveResult(page.size)
@@ -199,6 +206,10 @@ func readSources(ctx context.Context, task *worker.Task, parameters *readParamet
 		from: parameters.From, end: parameters.End, maxBytes: min(parameters.MaxBytes, max(task.GetGuaranteedResultBytes()/2, 1)),
 	}}
 	s.isSparse = s.isSparse || parameters.Mode == readArrivalRanges
+	if options := s.options; parameters.AddsEarlierLevels {
+		// The other options may skip a block by its levels.
+		s.options = block.ScanOptions{Selector: options.Selector, KeyRange: options.KeyRange, TimeRange: options.TimeRange, LineFilter: options.LineFilter}
+	}
 	sections, err := task.SelectBlocksToScan(ctx, s.options)
 	if err != nil {
 		return result, err
@@ -210,7 +221,10 @@ func readSources(ctx context.Context, task *worker.Task, parameters *readParamet
 		result.Records = append(result.Records, resultRecord{Partition: record.Partition, ID: record.ID})
 	}
 	r.page.compact()
-	for _, entry := range r.page.Entries {
+	for index, entry := range r.page.Entries {
+		if entry.IsRejected {
+			result.RejectedIndexes = append(result.RejectedIndexes, index)
+		}
 		result.Candidates = append(result.Candidates, &candidate{Key: entry.Key, Entry: wireEntry(*entry.Entry)})
 		result.SourceIndexes = append(result.SourceIndexes, entry.sourceIndex)
 	}
@@ -258,8 +272,10 @@ func (r *sourceRead) readRows(ctx context.Context, rows *block.Rows) error {
 	if len(rows.Spans) == 0 || r.parameters.Mode == readArrivalRanges {
 		return r.task.Checkpoint(ctx)
 	}
-	if err := r.processor.FilterRows(rows); err != nil || len(rows.Spans) == 0 {
-		return err
+	if !r.parameters.AddsEarlierLevels {
+		if err := r.processor.FilterRows(rows); err != nil || len(rows.Spans) == 0 {
+			return err
+		}
 	}
 	if err := rows.Load(block.PartLines | block.PartMetadata); err != nil {
 		return err
@@ -268,10 +284,15 @@ func (r *sourceRead) readRows(ctx context.Context, rows *block.Rows) error {
 	for _, span := range rows.Spans {
 		if !bytes.Equal(key, rows.GetKey(span.Stream)) {
 			key = bytes.Clone(rows.GetKey(span.Stream))
+			r.processor.SetStream(key)
 		}
 		for row := span.From; row < span.To; row++ {
-			r.addEntry(key, new(rows.GetEntry(row)))
-			if err := r.task.Checkpoint(ctx); err != nil {
+			entry := rows.GetEntry(row)
+			isRejected := r.parameters.AddsEarlierLevels && !r.processor.Matches(&entry)
+			if !isRejected || matchesEarlierLevel(r.processor, key, entry) {
+				r.addEntry(key, &entry, isRejected)
+			}
+			if err := cmp.Or(r.processor.Err(), r.task.Checkpoint(ctx)); err != nil {
 				return err
 			}
 		}
@@ -301,7 +322,7 @@ func (r *sourceRead) keepSelectedRows(rows *block.Rows) {
 }
 
 // addEntry retains key, but not entry.
-func (r *sourceRead) addEntry(key model.StreamKey, entry *model.Entry) {
+func (r *sourceRead) addEntry(key model.StreamKey, entry *model.Entry, isRejected bool) {
 	added := newSourcedEntry(StoredEntry{key, entry})
 	if r.parameters.Mode == readPushes {
 		push := r.pushes[entry.GetLastArrival()]
@@ -311,7 +332,7 @@ func (r *sourceRead) addEntry(key model.StreamKey, entry *model.Entry) {
 		r.pushes[push.Arrival] = push
 	} else if r.page.admits(&added) {
 		added.Entry = newCandidate(key, entry).getEntry()
-		added.sourceIndex = r.sourceIndex
+		added.sourceIndex, added.IsRejected = r.sourceIndex, isRejected
 		r.page.addEntry(added)
 	}
 }

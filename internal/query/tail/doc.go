@@ -7,8 +7,8 @@
 // An entry is reported as dropped in three cases, whose sizes shrink in proportion below 640 MiB of --memory-limit:
 //
 //   - 1 MiB of entries is waiting for the client, or the entry would exceed 4 MiB with those and the frame that is
-//     being sent, and a poll has waited 2 seconds for the client. After a pause or failed reads, the 2 seconds count
-//     for each frame until the tail has caught up. After a reconnection it drops nothing until then.
+//     being sent, and the client has read no frame for 2 seconds. After a reconnection, the tail drops nothing until it has
+//     caught up.
 //
 //   - The entry has over 3 MiB with its labels, and a poll has waited 10 seconds for the memory of the node's tails.
 //     After a pause or failed reads, each further entry may wait 4 seconds, until such a wait times out. A tail that

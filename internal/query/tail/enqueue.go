@@ -14,8 +14,8 @@ import (
 	"ringlog/internal/status"
 )
 
-// backpressurePeriod is how long after a delay a tail reads only as fast as its client. A poll that then waits for long
-// extends it, so that the tail drops nothing while it catches up.
+// backpressurePeriod is how long after a delay a tail's waits for its client do not count as a lack of progress. A poll that then
+// waits for long extends it, so that the tail can catch up.
 const backpressurePeriod = 2 * maxClientWait
 
 // entryMemoryTimeout bounds the waits of a poll for the memory of oversized entries. Other tails hold it until their
@@ -53,8 +53,7 @@ type poll struct {
 	clientWait, memoryWait time.Duration
 }
 
-// visitBatch queues the entries of batch. Without backpressure, it drops those that do not fit once the poll has waited
-// maxClientWait in all. With it, each wait may take that long, or any time while the tail resumes.
+// visitBatch queues the entries of batch. It drops those that do not fit after a wait of maxClientWait, unless the tail resumes.
 func (p *poll) visitBatch(ctx context.Context, batch Batch) error {
 	t := p.tail
 	t.mutex.Lock()
@@ -107,12 +106,13 @@ func (p *poll) waitForClient(ctx context.Context, isReady func() bool) bool {
 	return p.tail.queue.waitUntil(ctx, isReady)
 }
 
-// waitForSpace reports whether the queue had space for unreservedBytes within the limit of the poll.
+// waitForSpace reports whether the queue had space for unreservedBytes in time. After a timeout, the poll does not wait until
+// the client has read a message.
 func (p *poll) waitForSpace(ctx context.Context, unreservedBytes int) bool {
 	if !p.neverDrops {
-		timeout := maxClientWait - p.clientWait
-		if p.hasBackpressure && !p.isStalled {
-			timeout = maxClientWait
+		timeout := maxClientWait
+		if p.isStalled {
+			timeout = 0
 		}
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)

@@ -26,7 +26,7 @@ func (f *Follower) applyFirstLevels(ctx context.Context, entries []*pageEntry) e
 			entry.status = entryIsNew
 			if first, hasOtherLevel := firstCopies[entry.Identity]; first != nil {
 				entry.Level = first.Level
-			} else if hasOtherLevel {
+			} else if hasOtherLevel || entry.IsRejected {
 				entry.status = entryIsRepeated
 			}
 		}

@@ -17,7 +17,7 @@ import (
 
 const (
 	pollInterval = 200 * time.Millisecond
-	// maxClientWait is how long one read of the source waits for a slow client before it drops entries.
+	// maxClientWait is how long a full queue waits for the client before entries are dropped.
 	maxClientWait = 2 * time.Second
 	// failureTimeout is how long a tail may go without a complete read of the source or a page of a replay, because reads fail or fall behind.
 	failureTimeout = time.Minute

@@ -104,6 +104,26 @@ func TestEntriesThatASlowClientMissesAreReported(t *testing.T) {
 	})
 }
 
+func TestLargePushIsSentWholeToASteadyClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 100_000
+		unread := newEntries(0, entryCount)
+		source := fakeSource{func() (entries []logs.StoredEntry, _ error) {
+			entries, unread = unread, nil
+			return entries, nil
+		}}
+		sentCount := 0
+		err := runTail(t, time.Hour, source, func(message Message) error {
+			sentCount += len(message.Entries)
+			time.Sleep(maxClientWait / 2)
+			return nil
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || sentCount != entryCount {
+			t.Errorf("expected %d entries, actual %d and the error %v", entryCount, sentCount, err)
+		}
+	})
+}
+
 func TestTailEndsWhenTheReportsOfDropsOverflow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		readCount := 0
