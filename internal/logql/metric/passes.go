@@ -51,8 +51,12 @@ func (p *Plan) compileReduction(
 ) (operator, error) {
 	operand := simplifyOperand(node)
 	getInput, err := p.compile(operand)
-	evaluateWhole := newUnary(getInput, transform)
 	keyLabels := findKeyLabels(operand)
+	if isOneGroup(&keyLabels) {
+		// The one pass of this operand would have less memory than the whole evaluation.
+		getInput = removeSeriesLimit(getInput)
+	}
+	evaluateWhole := newUnary(getInput, transform)
 	if err != nil || syntax.IsScalar(operand) {
 		return evaluateWhole, err
 	}
@@ -85,6 +89,14 @@ func (p *Plan) compileReduction(
 		}
 		return e.runPasses(runPass, keyLabels, newReducer(e))
 	}, err
+}
+
+func removeSeriesLimit(evaluate operator) operator {
+	return func(e *evaluator) ([]Series, error) {
+		defer func(maxSeries int) { e.limits.MaxSeries = maxSeries }(e.limits.MaxSeries)
+		e.limits.MaxSeries = 0
+		return evaluate(e)
+	}
 }
 
 func (e *evaluator) runPasses(runPass func(*evaluator, reducer) error, keyLabels syntax.Grouping, result reducer) ([]Series, error) {

@@ -4,8 +4,9 @@ An independent tester (a model), on answers, got 400 for `topk(3, X / on () grou
 
 **Cause.** Only evaluation in passes lifts the limit, and an operand without key labels had no passes.
 
-**Fix.** Such an operand takes one pass, which only memory bounds.
+**Fix.** The vectors of such an operand have no series limit. If one of its leaves exceeds the limit, it takes one pass, which only memory bounds.
+That pass alone did not fix the tester's query, which needs more memory than a pass has.
 
-**Cost.** Above the limit, the query scans twice. It still gets 400 if the operand exceeds the memory of one pass.
+**Cost.** Such an operand still gets 400 if it exceeds the memory, since it cannot be divided.
 
 **Test.** `TestSeriesLimitDoesNotApplyToAnOperandWithoutKeyLabels`.
