@@ -141,6 +141,19 @@ func TestGroupThatIsSlowerThanItsIntervalFiresAfterFor(t *testing.T) {
 	})
 }
 
+func TestAlertOfAVerySlowGroupHasNotExpired(t *testing.T) {
+	runCluster(t, func(time.Time) []string {
+		time.Sleep(2 * alertLifetime)
+		return []string{"a"}
+	}, func(c *testCluster) {
+		c.storeGroup(newGroupWithInterval(time.Minute))
+		time.Sleep(5 * alertLifetime)
+		received := c.listNotifications("first.invalid")
+		require.Equal(c.t, true, len(received) >= 11)
+		require.Equal(c.t, 0, len(slices.DeleteFunc(received, receivedNotification.isFiring)))
+	})
+}
+
 func TestRestoredClusterSendsNothingUntilItIsConfirmed(t *testing.T) {
 	runCluster(t, listOnePod, func(c *testCluster) {
 		require.Equal(c.t, false, require.Value(HoldDeliveries(c.t.Context(), c.store)))

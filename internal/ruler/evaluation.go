@@ -37,15 +37,18 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 			g.operations.WithLabelValues("evaluate", "missed").Add(float64(missedCount) * float64(len(g.group.Rules)))
 		}
 	}
-	outcomes := make([]ruleOutcome, len(g.group.Rules))
-	if g.evaluateAlertingRules(ctx, evaluationTime, outcomes); ctx.Err() != nil {
+	rules, releaseRules, err := g.borrowRules(ctx)
+	defer releaseRules()
+	g.textErr = err
+	outcomes := make([]ruleOutcome, len(rules))
+	if g.evaluateAlertingRules(ctx, rules, evaluationTime, outcomes); ctx.Err() != nil {
 		return
 	}
 	// Another node may have sent later states than those of a catch-up.
 	if !isCatchUp || g.unpublishedDuration > maxCatchUpDelay {
 		g.publishState(ctx)
 	}
-	for index, rule := range g.group.Rules {
+	for index, rule := range rules {
 		if rule.Record != "" && ctx.Err() == nil {
 			outcomes[index] = g.evaluateRecordingRule(ctx, rule, evaluationTime)
 		}
@@ -62,11 +65,11 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 }
 
 // evaluateAlertingRules advances state to evaluationTime, unless ctx ends. `for` counts only the time that queries have covered.
-func (g *groupRunner) evaluateAlertingRules(ctx context.Context, evaluationTime time.Time, outcomes []ruleOutcome) {
+func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, evaluationTime time.Time, outcomes []ruleOutcome) {
 	next, evaluatedSince, hasFailedQuery := groupAlerts{}, map[string]time.Time{}, false
 	unevaluatedDuration := g.getUnevaluatedDuration(evaluationTime)
 	for index, key := range g.ruleKeys {
-		rule := g.group.Rules[index]
+		rule := rules[index]
 		if rule.Alert == "" || ctx.Err() != nil {
 			continue
 		}
@@ -178,6 +181,9 @@ func (g *groupRunner) advanceRule(ctx context.Context, rule Rule, previous alert
 
 // querySeries repeats a refused query for up to half of the interval.
 func (g *groupRunner) querySeries(ctx context.Context, rule Rule, evaluationTime time.Time) ([]logql.Series, error) {
+	if g.textErr != nil {
+		return nil, g.textErr
+	}
 	deadline := g.startTime.Add(g.group.getInterval() / 2)
 	backoff := wait.Backoff{Min: time.Second, Max: 8 * time.Second}
 	for {

@@ -23,6 +23,7 @@ type groupRunner struct {
 	*groupResources
 	id       groupID
 	group    Group
+	text     groupText
 	ruleKeys []string
 	workers  workerPool
 	// published is the input of the workers. It is nil before the first evaluation.
@@ -41,6 +42,8 @@ type groupRunner struct {
 	startTime time.Time
 	// unpublishedDuration is the time in evaluations since the last publishState.
 	unpublishedDuration time.Duration
+	// textErr is set if the latest evaluation lacks the texts of its rules.
+	textErr error
 	// durations are those of the last two evaluations.
 	durations [2]time.Duration
 	// stop ends run and waits for it.
@@ -49,20 +52,22 @@ type groupRunner struct {
 
 // groupResources is what the runner of a group's next version takes over. It belongs to the goroutine of run, except for store.
 type groupResources struct {
-	store                         *alertStore
-	state                         groupState
-	alertMemory, resolutionMemory allocation
-	sampleQueues                  map[string]*sampleQueue
+	store                                     *alertStore
+	state                                     groupState
+	ruleMemory, alertMemory, resolutionMemory allocation
+	sampleQueues                              map[string]*sampleQueue
 }
 
 func (t *tenantRunner) newGroupResources(id groupID) *groupResources {
 	return &groupResources{
 		store: newAlertStore(t, id), sampleQueues: map[string]*sampleQueue{},
+		ruleMemory:  allocation{account: &t.ruleAccount},
 		alertMemory: allocation{account: &t.alertAccount}, resolutionMemory: allocation{account: &t.resolutionAccount},
 	}
 }
 
 func (r *groupResources) releaseMemory() {
+	r.ruleMemory.setSize(0)
 	r.alertMemory.setSize(0)
 	r.resolutionMemory.setSize(0)
 	r.dropSamples()
@@ -70,6 +75,8 @@ func (r *groupResources) releaseMemory() {
 
 func (t *tenantRunner) newGroupRunner(id groupID, group Group, resources *groupResources) *groupRunner {
 	g := &groupRunner{tenantRunner: t, groupResources: resources, id: id, group: group, ruleKeys: getRuleKeys(group.Rules), changeSignal: wait.NewSignal()}
+	g.text = describeText(group)
+	g.retainText()
 	g.workers.logger = t.config.Logger.With("tenant", t.tenant, "namespace", id.namespace, "group", id.name)
 	g.workers.signals = map[workerID]wait.Signal{}
 	g.last.Store(&evaluation{alerts: resources.state.alerts, outcomes: make([]ruleOutcome, len(group.Rules))})

@@ -153,6 +153,31 @@ func TestLoadedAlertsStayWithinTheLimit(t *testing.T) {
 	require.Equal(t, true, successor.alertMemory.size > 0 && successor.alertMemory.size < 10_000)
 }
 
+func TestRulesBeyondTheQuotaRunWithoutStayingInMemory(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		r := c.nodes[0].ruler.Load()
+		r.ruleQuota.usedBytes.Add(r.config.Memory.GetBudgetBytes())
+		for index := range 5000 {
+			r.tenants.addTenant(strconv.Itoa(index))
+		}
+		for _, text := range []string{strings.Repeat("x", maxTextBytes), strings.Repeat("y", maxTextBytes)} {
+			group := newGroupWithInterval(testInterval)
+			group.Rules[0].Annotations = map[string]string{}
+			for index := range 15 {
+				group.Rules[0].Annotations["a"+strconv.Itoa(index)] = text
+			}
+			time.Sleep(2 * assignmentInterval)
+			c.storeGroup(group)
+			time.Sleep(2 * testInterval)
+			runner := (*r.runners.Load())["acme"].getGroups()[groupID{"shop", "g"}]
+			require.Equal(c.t, true, runner.group.measureTextBytes() < 100)
+			received := c.listNotifications("first.invalid")
+			require.Equal(c.t, text, received[len(received)-1].Annotations["a0"])
+			require.Equal(c.t, text, require.Value(r.serveStatus(c.t.Context(), "acme"))[0].Rules[0].Annotations["a0"])
+		}
+	})
+}
+
 func TestSlowTemplatesFailAtTheQueryTimeout(t *testing.T) {
 	runner := newTestEvaluator(t).newRunner()
 	runner.config.Query, runner.config.QueryTimeout, runner.group.Limit = newConstantQuery(1000), time.Millisecond, 0

@@ -127,6 +127,7 @@ func (r *Ruler) followListing(ctx context.Context) {
 			}
 			continue
 		}
+		r.latestListing.Store(&current)
 		for _, tenant := range recentTenants {
 			r.noteListedChange(ctx, tenant)
 		}

@@ -9,6 +9,7 @@ const maxAccountBytes = 8 << 20
 
 // The divisors of the node's memory budget that give its quotas.
 const (
+	ruleQuotaDivisor       = 8
 	alertQuotaDivisor      = 16
 	resolutionQuotaDivisor = 32
 	sampleQuotaDivisor     = 32

@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"ringlog/internal/model"
@@ -101,13 +102,18 @@ func (r *Ruler) getStatuses(ctx context.Context, tenant string) ([]GroupStatus, 
 	}
 }
 
-func (r *Ruler) serveStatus(_ context.Context, tenant string) (statuses []GroupStatus, _ error) {
+func (r *Ruler) serveStatus(ctx context.Context, tenant string) (statuses []GroupStatus, _ error) {
 	runner := (*r.runners.Load())[tenant]
 	if runner == nil || runner.getGroups() == nil || runner.hasOtherOwner() || r.hasHandedOver() {
 		return nil, errNotEvaluating
 	}
+	loadDocument := sync.OnceValues(func() (Namespaces, error) { return runner.loadDocument(ctx) })
 	for id, group := range runner.getGroups() {
-		statuses = append(statuses, newGroupStatus(id.namespace, group.group, group.last.Load()))
+		complete, err := group.getCompleteGroup(loadDocument)
+		if err != nil {
+			return nil, err
+		}
+		statuses = append(statuses, newGroupStatus(id.namespace, complete, group.last.Load()))
 	}
 	slices.SortFunc(statuses, compareGroupStatuses)
 	return statuses, nil

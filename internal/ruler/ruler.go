@@ -84,8 +84,12 @@ type Ruler struct {
 	handoverTime atomic.Pointer[time.Time]
 	bucketAccess atomic.Pointer[bucketAccess]
 	// isDeliveryAllowed is set once this node has found no delivery hold.
-	isDeliveryAllowed                        atomic.Bool
-	alertQuota, resolutionQuota, sampleQuota quota
+	isDeliveryAllowed                                   atomic.Bool
+	ruleQuota, alertQuota, resolutionQuota, sampleQuota quota
+	// The following fields are explained in rule_text.go.
+	documents                        *memory.Cache[documentKey, Namespaces]
+	documentBytes, borrowedTextBytes *semaphore.Weighted
+	latestListing                    atomic.Pointer[listing]
 	// candidacy belongs to the goroutine of Run.
 	candidacy candidacy
 	// runners points to an immutable map of the tenants that this node evaluates.
@@ -106,6 +110,10 @@ func New(config Config) *Ruler {
 		_, err := callPeer[struct{}](ctx, r, peer, transport.MethodReloadRules, tenant)
 		return err
 	}
+	r.documents = memory.NewCache[documentKey, Namespaces](config.Memory)
+	r.documentBytes, r.borrowedTextBytes = semaphore.NewWeighted(maxParallelDocumentBytes), semaphore.NewWeighted(maxBorrowedTextBytes)
+	r.latestListing.Store(&listing{})
+	r.ruleQuota = quota{ruler: r, divisor: ruleQuotaDivisor}
 	r.alertQuota = quota{ruler: r, divisor: alertQuotaDivisor}
 	r.resolutionQuota = quota{ruler: r, divisor: resolutionQuotaDivisor}
 	r.sampleQuota = quota{ruler: r, divisor: sampleQuotaDivisor}

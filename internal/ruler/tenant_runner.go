@@ -5,7 +5,7 @@ import (
 	"context"
 	"maps"
 	"math"
-	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +26,8 @@ type tenantRunner struct {
 	// isTakeover is set if an earlier candidate has just stopped answering.
 	isTakeover bool
 	// groups points to an immutable map, which is nil until the rules have been read.
-	groups                          atomic.Pointer[map[groupID]*groupRunner]
-	alertAccount, resolutionAccount account
+	groups                                       atomic.Pointer[map[groupID]*groupRunner]
+	ruleAccount, alertAccount, resolutionAccount account
 	// sampleAccounts holds an *account for the URL of each receiver.
 	sampleAccounts sync.Map
 	// A group holds alertLock while it builds alerts within the remainder of alertAccount.
@@ -35,7 +35,8 @@ type tenantRunner struct {
 	// invalidationCount counts the events in which this node may have missed an edit. The rules were read after the first verifiedCount.
 	invalidationCount, verifiedCount atomic.Int64
 	// isolationTime is when EnsureCurrent has last failed.
-	isolationTime atomic.Pointer[time.Time]
+	isolationTime  atomic.Pointer[time.Time]
+	appliedVersion atomic.Uint64
 	// nextRead is closed when a read of the rules that has not started yet has failed or is applied.
 	nextRead atomic.Pointer[chan struct{}]
 	// stop ends run and waits for it.
@@ -45,7 +46,7 @@ type tenantRunner struct {
 func newTenantRunner(r *Ruler, tenant string) *tenantRunner {
 	t := &tenantRunner{
 		Ruler: r, tenant: tenant, deletionID: r.config.GetLifecycle(tenant).GetTenantDeletionID(), reloadSignal: wait.NewSignal(),
-		alertAccount: account{quota: &r.alertQuota}, resolutionAccount: account{quota: &r.resolutionQuota},
+		ruleAccount: account{quota: &r.ruleQuota}, alertAccount: account{quota: &r.alertQuota}, resolutionAccount: account{quota: &r.resolutionQuota},
 		alertLock: semaphore.NewWeighted(1), objectSlots: semaphore.NewWeighted(maxParallelAlertObjects),
 	}
 	t.nextRead.Store(new(make(chan struct{})))
@@ -124,10 +125,15 @@ func (t *tenantRunner) run(ctx context.Context) {
 	backoff := wait.Backoff{Min: time.Second, Max: takeoverTimeout}
 	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, t.reloadSignal); {
 		done, invalidationCount := *t.nextRead.Swap(new(make(chan struct{}))), t.invalidationCount.Load()
-		current, err := t.getRulesDocument(t.tenant).ReadAndMark(ctx, known)
+		current, err := t.readDocument(ctx, known)
 		var removedKeys []string
 		if err == nil {
-			removedKeys = t.applyRules(ctx, current.Value, current.Version > known.Version+1)
+			if t.getGroups() == nil || current.Version != known.Version || current.Hash != known.Hash {
+				t.documents.Invalidate(documentKey{t.tenant, t.appliedVersion.Swap(current.Version)})
+				removedKeys = t.applyRules(ctx, current, current.Version > known.Version+1)
+			}
+			// The runners keep the texts that fit.
+			current.Value = nil
 			known, delay = current, math.MaxInt64
 			backoff.Reset()
 		} else if ctx.Err() == nil {
@@ -150,10 +156,10 @@ func (t *tenantRunner) run(ctx context.Context) {
 }
 
 // applyRules returns the keys of the alerts of the groups that it has removed.
-func (t *tenantRunner) applyRules(ctx context.Context, namespaces Namespaces, hasSkippedVersion bool) (removedKeys []string) {
+func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot[Namespaces], hasSkippedVersion bool) (removedKeys []string) {
 	removed := maps.Clone(t.getGroups())
 	groups := map[groupID]*groupRunner{}
-	for namespace, namespaceGroups := range namespaces {
+	for namespace, namespaceGroups := range current.Value {
 		for _, group := range namespaceGroups {
 			id := groupID{namespace, group.Name}
 			if previous := removed[id]; previous != nil && hasSkippedVersion {
@@ -165,6 +171,9 @@ func (t *tenantRunner) applyRules(ctx context.Context, namespaces Namespaces, ha
 		}
 	}
 	t.groups.Store(&groups)
+	if slices.ContainsFunc(slices.Collect(maps.Values(groups)), func(runner *groupRunner) bool { return !runner.text.isResident }) {
+		t.documents.Set(documentKey{t.tenant, current.Version}, current.Value, current.Value.measureBytes())
+	}
 	for _, runner := range removed {
 		runner.stop()
 		runner.releaseMemory()
@@ -179,7 +188,7 @@ func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner,
 	case previous == nil:
 		runner = t.newGroupRunner(id, group, t.newGroupResources(id))
 		runner.needsCatchUp = t.isTakeover && t.getGroups() == nil
-	case reflect.DeepEqual(previous.group, group):
+	case previous.text.digest == describeText(group).digest:
 		return previous
 	default:
 		previous.stop()
