@@ -27,6 +27,9 @@ func (s *services) newUsageService() *usage.Service {
 	return usage.New(usage.Config{
 		Store: s.catalog.Store, Cluster: s, GetLimits: s.tenants.GetEffectiveValues, Now: s.clock.Now, ListLevel0: s.listTenantLevel0,
 		ReadConfirmedTime: s.clock.ConfirmTime, Scheduler: s.scheduler, Memory: s.memory, Logger: s.logger,
+		MayHaveRemovedEntries: func(tenant string, timeRange model.TimeRange) bool {
+			return s.querier.Coordinator.ApplyRetention(tenant, timeRange) != timeRange || s.tenants.GetDeletions(tenant, s.clock.Now).Overlaps(timeRange)
+		},
 	})
 }
 

@@ -37,13 +37,18 @@ type account struct {
 
 func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a.StartBytes) }
 
-func (a *account) applyMeasurement(measurement Measurement) {
+func (s *Service) applyMeasurement(a *account, measurement Measurement) {
+	a.IsStale = measurement.UndecidedBytes > 0
 	if measurement.ResetVersion != a.Latest.ResetVersion {
+		growth := measurement.Recent.computeGrowth(a.Latest.Recent)
+		// A rebuild lists removed entries again, and their growth cannot be told from that of new ones.
+		if mayHaveRemoved := s.config.MayHaveRemovedEntries; growth > 0 && mayHaveRemoved != nil && mayHaveRemoved(a.Tenant, measurement.Recent.getTimeRange()) {
+			growth, a.IsStale = 0, true
+		}
 		// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
-		ingestedBytes := a.getIngestedBytes() + measurement.Recent.computeGrowth(a.Latest.Recent)
-		a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - ingestedBytes
+		a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - a.getIngestedBytes() - growth
 	}
-	a.Latest, a.IsStale = measurement, measurement.UndecidedBytes > 0
+	a.Latest = measurement
 }
 
 // applyCounters takes the sums of all processes. Those only grow, unless an object is lost.

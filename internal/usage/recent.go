@@ -17,6 +17,10 @@ type RecentBytes struct {
 	TodayBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
+func (r *RecentBytes) getTimeRange() model.TimeRange {
+	return model.TimeRange{Min: merge.GetDayRange(r.Day - 1).Min, Max: model.AllTime.Max}
+}
+
 // addBytes counts entries of a section with timeRange. A tenant object lies within one day.
 func (r *RecentBytes) addBytes(timeRange model.TimeRange, rawBytes int64) {
 	if day := merge.GetDay(timeRange.Min); day >= r.Day {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
 )
 
 // measureAcrossRebuild returns the ingested lines of all days. 100 precede the last sample before a rebuild, dayCount days pass
@@ -47,6 +48,26 @@ func TestRebuiltManifestKeepsTheIngestionOfItsDay(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A rebuild lists removed entries again while their objects await deletion. The second publication stands for those.
+func TestRebuiltManifestDoesNotCountEntriesThatMayHaveBeenRemoved(t *testing.T) {
+	c := newFakeCluster(t)
+	start := c.now.AddDate(0, 0, -1).UnixNano()
+	takeSample := func() {
+		c.measurement = new(c.measureManifest(nil))
+		service := c.startService()
+		service.config.MayHaveRemovedEntries = func(_ string, timeRange model.TimeRange) bool { return timeRange.Contains(start) }
+		requireEqual(t, nil, service.takeSample(t.Context(), ""))
+	}
+	c.publishLines(start, start+25)
+	takeSample()
+	c.publishLines(start+25, start+50)
+	requireEqual(t, nil, c.store.RebuildManifest(t.Context(), "acme", nil))
+	takeSample()
+	row := c.readAllRows()[0]
+	requireEqual(t, int64(25*lineBytes), row.IngestedBytes)
+	requireEqual(t, true, row.IsStale)
 }
 
 func TestRebuiltManifestKeepsTheIngestionOfBackdatedLines(t *testing.T) {

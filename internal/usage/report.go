@@ -110,7 +110,7 @@ func (s *Service) refreshAccount(ctx context.Context, day time.Time, current *ac
 	if err != nil {
 		return err
 	}
-	current.applyMeasurement(measurement)
+	s.applyMeasurement(current, measurement)
 	sums, err := s.getRecentSums(ctx, day)
 	current.applyCounters(sums[current.Tenant])
 	return err

@@ -191,7 +191,7 @@ func (s *Service) measureAccounts(ctx context.Context, accounts accountTable, te
 		defer mutex.Unlock()
 		for index, tenant := range batches[batchIndex] {
 			if err == nil && result.Measurements[index] != nil {
-				accounts.getOrCreate(tenant).applyMeasurement(*result.Measurements[index])
+				s.applyMeasurement(accounts.getOrCreate(tenant), *result.Measurements[index])
 			} else {
 				accounts.getOrCreate(tenant).IsStale = true
 			}

@@ -50,7 +50,9 @@ type Config struct {
 	// ListLevel0, if not nil, returns the tenant's unpublished level-0 objects.
 	ListLevel0 func(ctx context.Context, tenant string) ([]quorum.ListedObject, error)
 	GetLimits  func(tenant string) tenant.Overrides
-	Now        func() time.Time
+	// MayHaveRemovedEntries, if not nil, reports whether a retention or a deletion of tenant overlaps timeRange.
+	MayHaveRemovedEntries func(tenant string, timeRange model.TimeRange) bool
+	Now                   func() time.Time
 	// ReadConfirmedTime decides that a day has ended, so that one fast clock cannot end it early.
 	ReadConfirmedTime func(context.Context) (time.Time, error)
 	Scheduler         *sched.Scheduler
