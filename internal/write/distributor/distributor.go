@@ -162,7 +162,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 		return push.Rejection{}, status.Errorf(status.Unavailable, "this node has not joined a ring yet")
 	}
 	state := d.getTenant(request.Tenant)
-	j := &pushJob{state: state, limits: d.config.GetLimits(request.Tenant), bodyBytes: max(request.ContentLength, 0), request: push.Request{
+	j := &pushJob{state: state, bodyBytes: max(request.ContentLength, 0), request: push.Request{
 		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey), Mapping: request.Mapping,
 	}, batching: request.Batching}
 	burst, err := d.checkRate(j)
@@ -192,6 +192,8 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	if j.settingsVersion, err = d.reauthorize(ctx); err != nil {
 		return push.Rejection{}, err
 	}
+	// The limits follow the arrival too: the deletion of an expiry hides only the entries that have arrived before it.
+	j.limits = d.config.GetLimits(request.Tenant)
 	if body.memoryWaitTime > 0 {
 		return d.routeWithQuorumTimeout(ctx, j, burst, pushTimeout-body.memoryWaitTime)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,5 +51,38 @@ func TestOutdatedRetentionOfADistributorRejectsNoLine(t *testing.T) {
 			time.Now().Add(-c.limits.Retention-time.Hour).UnixNano()))
 		checkEqual(t, []string{"old"}, c.readLines())
 		checkEqual(t, int64(1), catchUpCount.Load())
+	}
+}
+
+// hookedReader calls beforeRead before each read.
+type hookedReader struct {
+	io.Reader
+	beforeRead func()
+}
+
+func (r hookedReader) Read(buffer []byte) (int, error) {
+	r.beforeRead()
+	return r.Reader.Read(buffer)
+}
+
+func TestRetentionThatIsShortenedDuringAnUploadApplies(t *testing.T) {
+	c := startCluster(t, 3)
+	var isShortened atomic.Bool
+	for _, node := range c.nodes {
+		node.config.GetLimits = func(string) tenant.Limits {
+			limits := c.limits
+			if isShortened.Load() {
+				limits.Retention = time.Second
+			}
+			return limits
+		}
+	}
+	for _, node := range c.nodes {
+		isShortened.Store(false)
+		request := newRequest(fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["%d","old"]]}]}`, time.Now().Add(-time.Minute).UnixNano()))
+		request.Body = hookedReader{request.Body, func() { isShortened.Store(true) }}
+		rejection, err := node.Push(t.Context(), request)
+		checkNoError(t, err)
+		checkEqual(t, 1, rejection.EntryCount)
 	}
 }
