@@ -135,5 +135,7 @@ func (s *jsonStream) writePattern(estimate patterns.Estimate) {
 	writeArray(s, estimate.ListPoints(), func(point logql.Point) {
 		s.buffer = fmt.Appendf(s.buffer, "[%d,%d]", point.Timestamp/int64(time.Second), int64(point.Value))
 	})
+	s.writeRaw(`,"regexp":`)
+	s.writeString(estimate.FormatRegexp())
 	s.writeRaw("}")
 }

@@ -24,7 +24,8 @@ func TestWebPage(t *testing.T) {
 	_, token, err := tenant.NewRegistry(store).CreateToken(t.Context(), "acme", []tenant.Scope{tenant.ScopeRead, tenant.ScopeWrite}, "test")
 	require.NoError(t, err)
 	t.Log(runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "--test-concurrency=1",
-		"web.test.js", "web_accuracy.test.js", "web_faults.test.js", "web_incident.test.js", "web_live.test.js", "web_stopped_bucket.test.js"),
+		"web.test.js", "web_accuracy.test.js", "web_faults.test.js", "web_incident.test.js", "web_live.test.js", "web_selection.test.js",
+		"web_stopped_bucket.test.js"),
 		"CHROMIUM_PATH="+findProgram(t, "chromium"),
 		"OTHER_HEADER_NODE_URL="+headerCluster.Nodes[1].HTTPURL, "NODE_CONTROL_URL="+serveNodeControl(t, headerCluster.Nodes[0]),
 		"BUCKET_CONTROL_URL="+serveNodeControl(t, headerCluster.Objstore),

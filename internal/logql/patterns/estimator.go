@@ -104,6 +104,9 @@ type Estimate struct {
 	strata []*stratum
 }
 
+// FormatRegexp returns the regular expression of the pattern.
+func (e Estimate) FormatRegexp() string { return e.pattern.FormatRegexp() }
+
 // ListEstimates returns up to limit patterns, by descending line count.
 func (e *Estimator) ListEstimates(limit int) []Estimate {
 	estimates := map[*Pattern]Estimate{}

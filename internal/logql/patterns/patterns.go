@@ -17,10 +17,13 @@ const (
 	maxPrefixBytes = 1024
 	// One in wordsPerDifference words of a line may differ from its pattern.
 	wordsPerDifference = 5
+	// delimiterCharacters is the content of a character class.
+	delimiterCharacters = `\s=:,;"'(){}\[\]|&?`
+	wordExpression      = `[^` + delimiterCharacters + `]+`
 )
 
 var (
-	wordPattern = regexp.MustCompile(`[^\s=:,;"'(){}\[\]|&?]+`)
+	wordPattern = regexp.MustCompile(wordExpression)
 	// The operand of |> has no escape for "<", and a response has none for invalid UTF-8.
 	variablePattern = regexp.MustCompile(`[0-9<\x{FFFD}]`)
 )
@@ -29,6 +32,37 @@ var (
 type Pattern struct {
 	// delimiters has one more element than words.
 	delimiters, words []string
+	// extent is the widest that the last word has had.
+	extent wordExtent
+}
+
+// wordExtent says what the last word of a pattern stands for.
+type wordExtent uint8
+
+const (
+	extentWord wordExtent = iota
+	// extentFurtherLines adds everything after the first line break.
+	extentFurtherLines
+	extentAnyText
+)
+
+// FormatRegexp returns a regular expression that matches the lines so far. Unlike in String, a placeholder stands for one word, so
+// it matches no line with other delimiters.
+func (p *Pattern) FormatRegexp() string {
+	var text strings.Builder
+	for index, word := range p.words {
+		expression := regexp.QuoteMeta(word)
+		switch isLast := index == len(p.words)-1; {
+		case isLast && p.extent == extentAnyText:
+			expression = `(?s:.+)`
+		case isLast && p.extent == extentFurtherLines:
+			expression = `(?:` + wordExpression + `|(?:` + wordExpression + `)?[` + delimiterCharacters + `]*\n(?s:.*))`
+		case word == placeholder:
+			expression = wordExpression
+		}
+		text.WriteString(regexp.QuoteMeta(p.delimiters[index]) + expression)
+	}
+	return "^" + text.String() + regexp.QuoteMeta(p.delimiters[len(p.words)]) + "$"
 }
 
 // String returns the operand of |> that matches the lines so far.
@@ -49,6 +83,7 @@ func (s Set) AddLine(line string) *Pattern {
 	key := strings.Join(added.delimiters, placeholder)
 	for _, known := range s[key] {
 		if known.tryMerge(added.words) {
+			known.extent = max(known.extent, added.extent)
 			return known
 		}
 	}
@@ -77,8 +112,8 @@ func (p *Pattern) tryMerge(words []string) bool {
 func splitLine(line string) *Pattern {
 	// The copy keeps a pattern from retaining the whole line, or the result that holds it.
 	line = strings.Clone(line[:min(len(line), maxPrefixBytes+1)])
-	prefix, _, _ := strings.Cut(line[:min(len(line), maxPrefixBytes)], "\n")
-	result := &Pattern{}
+	prefix, _, hasLineBreak := strings.Cut(line[:min(len(line), maxPrefixBytes)], "\n")
+	result := &Pattern{extent: extentWord}
 	offset := 0
 	for _, bounds := range wordPattern.FindAllStringIndex(prefix, maxWordCount) {
 		word := line[bounds[0]:bounds[1]]
@@ -89,13 +124,17 @@ func splitLine(line string) *Pattern {
 		result.words = append(result.words, word)
 		offset = bounds[1]
 	}
+	extent := extentAnyText
+	if hasLineBreak && len(result.words) < maxWordCount {
+		extent = extentFurtherLines
+	}
 	switch rest := line[offset:]; {
 	case len(line) <= maxPrefixBytes && !wordPattern.MatchString(rest):
 		result.delimiters = append(result.delimiters, rest)
 	case len(result.words) == 0:
-		return &Pattern{[]string{"", ""}, []string{placeholder}}
+		return &Pattern{[]string{"", ""}, []string{placeholder}, extent}
 	default:
-		result.words[len(result.words)-1] = placeholder
+		result.words[len(result.words)-1], result.extent = placeholder, extent
 		result.delimiters = append(result.delimiters, "")
 	}
 	return result

@@ -2,6 +2,7 @@ package patterns
 
 import (
 	"fmt"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"ringlog/internal/model"
 )
 
-// FuzzPatternMatchesItsLines checks that a pattern, as the operand of |>, selects each line that was added to it.
+// FuzzPatternMatchesItsLines checks that a pattern, as the operand of |> and as a regular expression, selects each line that was added to it.
 func FuzzPatternMatchesItsLines(f *testing.F) {
 	f.Add(`{"user":"alice","a":"<b>"}`+"\r\n", `{"user":"bob","a":"\xff"}`+"\r\n")
 	f.Add("a b c d e\nf", "a b c d e")
@@ -22,7 +23,7 @@ func FuzzPatternMatchesItsLines(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second string) {
 		set := Set{}
 		for line, pattern := range map[string]*Pattern{first: set.AddLine(first), second: set.AddLine(second)} {
-			query, err := logql.Parse(fmt.Sprintf(`{app="a"} |> %q`, pattern))
+			query, err := logql.Parse(fmt.Sprintf(`{app="a"} |> %q |~ %q`, pattern, pattern.FormatRegexp()))
 			if err != nil || !utf8.ValidString(pattern.String()) {
 				t.Fatalf("the pattern %q of %q is invalid: %v", pattern, line, err)
 			}
@@ -45,5 +46,17 @@ func TestPatternDoesNotRetainItsLine(t *testing.T) {
 	}
 	if expected := "long line <_>"; pattern.String() != expected {
 		t.Errorf("expected %q, actual %q", expected, pattern)
+	}
+}
+
+func TestRegexpOfAPatternMatchesNoLineWithOtherDelimiters(t *testing.T) {
+	lines := []string{"processing order 1", "processing order 2 failed: declined", "4bf92f35", "panic: 3\n\tat main", "panic: 4 again"}
+	for _, line := range lines {
+		expression := regexp.MustCompile(Set{}.AddLine(line).FormatRegexp())
+		for _, other := range lines {
+			if expression.MatchString(other) != (other == line) {
+				t.Errorf("the expression %s of %q: match of %q is %t", expression, line, other, other != line)
+			}
+		}
 	}
 }

@@ -15,9 +15,14 @@ export function encodeRange(range) {
   return { start: toNanoseconds(range.start), end: toNanoseconds(range.end) };
 }
 
-/** Returns the entries of a categorized streams result, in direction. Equal timestamps keep their order. */
+/** Returns the entries of a categorized streams result, in direction. Equal timestamps have the order of the server. */
 export function decodeEntries(streams, direction = "backward") {
-  const entries = streams.flatMap(({ stream, values }) =>
+  // A response is sorted by labels. The server orders streams by their service first, and all in direction.
+  const getService = ({ stream }) => stream.service_name ?? "";
+  const sorted = streams.toSorted(
+    (first, second) => (getService(first) > getService(second)) - (getService(first) < getService(second)),
+  );
+  const entries = (direction === "backward" ? sorted.reverse() : sorted).flatMap(({ stream, values }) =>
     values.map(([timestamp, line, fields]) => ({
       timestamp: BigInt(timestamp),
       line,
@@ -34,6 +39,8 @@ export function decodeEntries(streams, direction = "backward") {
 export class ApiClient {
   /** Unless it is null, queries accept partial answers, and call it with what each may lack. */
   reportPartialAnswer = null;
+  /** Whether any answer has been partial. */
+  hasPartialResult = false;
 
   constructor(tenant, token, signal) {
     this.tenant = tenant;
@@ -70,7 +77,10 @@ export class ApiClient {
     const form = new URLSearchParams(parameters);
     if (this.reportPartialAnswer) form.set("allow_partial", "true");
     const response = await this.#sendRequest(lokiPrefix + endpoint, { method: "POST", body: form });
-    for (const warning of response.body.warnings ?? []) this.reportPartialAnswer?.(warning);
+    for (const warning of response.body.warnings ?? []) {
+      this.hasPartialResult = true;
+      this.reportPartialAnswer?.(warning);
+    }
     return response;
   }
 
@@ -105,6 +115,9 @@ export class ApiClient {
 /** Reports whether error is the refusal of a query that exceeds the node's limit of memory or of series. */
 export const isTooLarge = (error) =>
   /the (result|query) (needs more than|has more than \d+ series)/.test(error.message);
+
+/** Reports whether error is the refusal of a range beyond max_query_length. */
+export const isTooLong = (error) => error.message.includes("time range exceeds the limit");
 
 /** Reports whether error is that of a query that could get a partial answer. */
 export const hasPartialAnswer = (error) => error.status === 503 && error.message.includes("allow_partial=true");

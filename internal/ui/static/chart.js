@@ -9,6 +9,8 @@ const margin = { left: 48, right: 12, top: 10, bottom: 22 };
 const characterWidth = 8;
 const minTickSpacing = 110;
 const maxTooltipRowCount = 12;
+/** Smaller powers of ten lose precision, and then become 0. */
+const minValueInterval = 1e-307;
 const day = 86_400_000;
 const tickIntervals = [1, 5, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 10_800, 21_600, 43_200].map(
   (seconds) => seconds * 1000,
@@ -21,11 +23,12 @@ function chooseValueTicks({ series, times, isStacked }) {
     : series.flatMap((item) => item.values.filter(Number.isFinite));
   const low = values.reduce((result, value) => Math.min(result, value), 0);
   const high = values.reduce((result, value) => Math.max(result, value), 0) || (low < 0 ? 0 : 1);
-  const minInterval = Math.max((high - low) / 4, isStacked ? 1 : 0);
+  const minInterval = Math.max(high / 4 - low / 4, isStacked ? 1 : minValueInterval);
   const magnitude = 10 ** Math.floor(Math.log10(minInterval));
   const interval = [1, 2, 5, 10].map((factor) => factor * magnitude).find((value) => value >= minInterval);
   const first = Math.floor(low / interval);
-  return Array.from({ length: Math.ceil(high / interval) - first + 1 }, (_, index) => (first + index) * interval);
+  const getTick = (_, index) => Math.min(Math.max((first + index) * interval, -Number.MAX_VALUE), Number.MAX_VALUE);
+  return Array.from({ length: Math.ceil(high / interval) - first + 1 }, getTick);
 }
 
 function chooseTimeTicks({ start, end }, width) {
@@ -87,9 +90,28 @@ function fillTooltip(tooltip, { series, times }, index) {
   tooltip.replaceChildren(formatExactTime(times[index]), createElement("ul", { class: "legend" }, items));
 }
 
+/** Returns the index of the time that a pointer at time selects. Of the steps within a pixel, that has the largest value. */
+function findPointedIndex({ series, times, isStacked }, time, pixelDuration) {
+  const offset = isStacked ? 0 : ((times[1] ?? times[0]) - times[0]) / 2;
+  const findIndex = (value) =>
+    Math.max(
+      times.findLastIndex((start) => start <= value + offset),
+      0,
+    );
+  const getMagnitude = (index) =>
+    Math.max(...series.map(({ values }) => (values[index] === undefined ? -1 : Math.abs(values[index]) || 0)));
+  let pointed = findIndex(time);
+  if (isStacked) return pointed;
+  const lastIndex = findIndex(time + pixelDuration / 2);
+  for (let index = findIndex(time - pixelDuration / 2); index <= lastIndex; index++) {
+    if (getMagnitude(index) > getMagnitude(pointed)) pointed = index;
+  }
+  return pointed;
+}
+
 /** Shows the values under the pointer, and calls chart.selectRange with whole seconds after a drag. */
 function addPointerHandlers(svg, tooltip, chart, getX, getTime) {
-  const { times, range, isStacked } = chart;
+  const { range } = chart;
   const cursor = createSvgElement("rect", { class: "cursor", y: 0, height: "100%", width: 0 });
   svg.append(cursor);
   const getPointerTime = (event) =>
@@ -104,9 +126,7 @@ function addPointerHandlers(svg, tooltip, chart, getX, getTime) {
     const [left, right] = getSelection(event).map(getX);
     cursor.setAttribute("x", left);
     cursor.setAttribute("width", Math.max(right - left, 1));
-    const time = getPointerTime(event) + (isStacked ? 0 : ((times[1] ?? times[0]) - times[0]) / 2);
-    const index = times.findLastIndex((value) => value <= time);
-    fillTooltip(tooltip, chart, Math.max(index, 0));
+    fillTooltip(tooltip, chart, findPointedIndex(chart, getPointerTime(event), getTime(1) - getTime(0)));
     const isInRightHalf = right > svg.clientWidth / 2;
     tooltip.style.left = `${isInRightHalf ? right - tooltip.offsetWidth - 12 : right + 12}px`;
   });
@@ -128,7 +148,9 @@ function drawPlot(plot, chart) {
   if (plotWidth <= 0) return;
   const getX = (time) => left + ((time - start) / (end - start)) * plotWidth;
   const getTime = (x) => start + ((x - left) / plotWidth) * (end - start);
-  const getY = (value) => margin.top + ((ticks.at(-1) - value) / (ticks.at(-1) - ticks[0])) * plotHeight;
+  // The difference of two halves cannot overflow.
+  const getDistanceToTop = (value) => ticks.at(-1) / 2 - value / 2;
+  const getY = (value) => margin.top + (getDistanceToTop(value) / getDistanceToTop(ticks[0])) * plotHeight;
   const svg = createSvgElement(
     "svg",
     { width, height, role: "img", "aria-label": `Chart from ${formatTime(start)} to ${formatTime(end)}` },
@@ -150,7 +172,7 @@ function drawPlot(plot, chart) {
 
 /**
  * Draws chart in container, again after each resize until signal is aborted. The legend shows series[].summary. A click
- * on it calls chart.selectSeries with the name, or else shows only that series.
+ * on it calls chart.selectSeries with the series, or else shows only that series.
  */
 export function showChart(container, chart, signal) {
   const plot = createElement("div", { class: chart.isStacked ? "plot" : "plot tall" });
@@ -162,7 +184,7 @@ export function showChart(container, chart, signal) {
     drawSeries();
   };
   const buttons = chart.series.map((item) =>
-    createLegendButton(item, chart, () => (chart.selectSeries ? chart.selectSeries(item.name) : toggleIsolation(item))),
+    createLegendButton(item, chart, () => (chart.selectSeries ? chart.selectSeries(item) : toggleIsolation(item))),
   );
   const legendItems = buttons.map((button) => createElement("li", {}, button));
   container.replaceChildren(plot, createElement("ul", { class: "legend" }, legendItems));

@@ -1,16 +1,22 @@
 // What an opened row shows: its labels and fields, the lines around it, and a link to it.
 
-import { decodeEntries } from "./api.js";
+import { fetchContext } from "./context.js";
 import { createButton, createElement, endsSelection, reportFailure } from "./dom.js";
 import { toMilliseconds } from "./format.js";
-import { appendLabelFilter, appendLineFilter, appendStage, changesLabels, formatLabels, setMatcher } from "./logql.js";
-import { fetchEntries } from "./pages.js";
-import { createRowCells, getEntryId } from "./row.js";
+import {
+  appendLabelFilter,
+  appendLineFilter,
+  appendStage,
+  findChangingStage,
+  findLongestText,
+  setMatcher,
+} from "./logql.js";
+import { fetchTies } from "./pages.js";
+import { createRowCells, getEntryId, removeTerminalSequences, splitPlainTexts } from "./row.js";
 import { formatStateUrl } from "./state.js";
 
 const contextCount = 10;
-const maxTieCount = 50_000;
-const contextNanoseconds = 86_400_000_000_000n;
+const maxFilterLength = 2000;
 const linkRangeMilliseconds = 900_000;
 
 function createLabelGroup(title, labels, selectLabel, className = "chip") {
@@ -22,20 +28,27 @@ function createLabelGroup(title, labels, selectLabel, className = "chip") {
   return buttons.length === 0 ? [] : [createElement("dt", {}, title), createElement("dd", {}, buttons)];
 }
 
+/** After a stage that changes them, the labels of entry may select no stream. */
 const narrowToStream = (query, entry) =>
-  Object.entries(entry.labels).reduce((narrowed, [name, value]) => setMatcher(narrowed, name, value), query);
+  Object.entries(findChangingStage(query) ? {} : entry.labels).reduce(
+    (narrowed, [name, value]) => setMatcher(narrowed, name, value),
+    query,
+  );
 
 /** The server parses the line, so that each name and value is the one that a filter will see. */
 async function fetchParsedGroup({ api, query, navigate }, entry) {
-  const parser = /^\W*\{\s*"/.test(entry.line) ? "json" : /\w"?=/.test(entry.line) && "logfmt";
+  const text = removeTerminalSequences(entry.line);
+  const parser = /^\W*\{\s*"/.test(text) ? "json" : /\w"?=/.test(text) && "logfmt";
   if (!parser) return [];
-  const parsingQuery = appendStage(query, parser);
-  const { result } = await api.fetchRange({
-    query: appendLineFilter(narrowToStream(parsingQuery, entry), "|=", /[ -~]{1,2000}/.exec(entry.line)[0]),
-    start: entry.timestamp,
-    end: entry.timestamp + 1n,
-  });
-  const { fields = {} } = decodeEntries(result).find(({ line }) => line === entry.line) ?? {};
+  const parsingQuery = appendStage(text === entry.line ? query : appendStage(query, "decolorize"), parser);
+  const filter = [...findLongestText(splitPlainTexts(entry.line))].slice(0, maxFilterLength).join("");
+  const ties = await fetchTies(
+    api,
+    appendLineFilter(narrowToStream(parsingQuery, entry), "|=", filter),
+    entry.timestamp,
+  );
+  const { fields } = ties.find(({ line }) => removeTerminalSequences(line) === text) ?? {};
+  if (!fields) throw new Error("The fields are unknown, because the line was not found again.");
   const added = Object.entries(fields).filter(
     ([name]) => !Object.hasOwn(entry.fields, name) && !name.startsWith("__error"),
   );
@@ -43,44 +56,27 @@ async function fetchParsedGroup({ api, query, navigate }, entry) {
   return createLabelGroup(parser === "json" ? "JSON" : parser, Object.fromEntries(added), selectField, "parsed-field");
 }
 
-/** Returns up to count entries on each side of entry in its stream, newest first, and its match among those. */
-async function fetchContext({ api, query }, entry, occurrence, count) {
-  const { timestamp, labels } = entry;
-  const [start, end] = [timestamp - contextNanoseconds, timestamp + contextNanoseconds];
-  // Empty values exclude the streams that have further labels.
-  const names = changesLabels(query) ? [] : await api.fetchData("labels", { query: formatLabels(labels), start, end });
-  const selector = formatLabels({ ...Object.fromEntries(names.map((name) => [name, ""])), ...labels });
-  const [later, ties, earlier] = await Promise.all([
-    fetchEntries(api, { query: selector, start: timestamp + 1n, end, direction: "forward" }, count),
-    fetchEntries(api, { query: selector, start: timestamp, end: timestamp + 1n }, maxTieCount),
-    fetchEntries(api, { query: selector, start, end: timestamp }, count),
-  ]);
-  const entries = [...later.reverse(), ...ties, ...(ties.length < maxTieCount ? earlier : [])];
-  const match = ties.length === 1 ? ties[0] : ties.filter(({ line }) => line === entry.line)[occurrence];
-  const index = entries.indexOf(match);
-  return {
-    match,
-    entries: match ? entries.slice(Math.max(index - count, 0), index + count + 1) : entries.slice(0, 3 * count),
-  };
-}
-
 async function showContext(container, search, entry, occurrence, count) {
-  const { entries, match } = await fetchContext(search, entry, occurrence, count);
+  const { entries, match, note } = await fetchContext(search, entry, occurrence, count);
   const rows = entries.map((neighbor) => {
     const { className, cells } = createRowCells(neighbor);
     return createElement("div", { class: `neighbor ${className}`, "aria-current": neighbor === match }, cells);
   });
   const showMore = () => reportFailure(container, () => showContext(container, search, entry, occurrence, 4 * count));
-  container.replaceChildren(...rows, entries.length > count ? createButton("More context", showMore) : "");
+  container.replaceChildren(
+    ...rows,
+    note && createElement("p", { class: "muted" }, note),
+    entries.length > count ? createButton("More context", showMore) : "",
+  );
   rows[entries.indexOf(match)]?.scrollIntoView({ block: "center" });
 }
 
-/** occurrence is the number of newer rows with the same timestamp, labels and line. */
+/** occurrence is the number of newer rows with the same timestamp, labels, line and metadata. */
 export function createDetails(search, entry, occurrence) {
   const { query, navigate } = search;
   const end = toMilliseconds(entry.timestamp) + 1;
   const linked = { query: narrowToStream(query, entry), start: end - linkRangeMilliseconds, end };
-  const href = formatStateUrl({ ...linked, tenant: search.getTenant(), line: getEntryId(entry) });
+  const href = formatStateUrl({ ...linked, tenant: search.getTenant(), line: `${getEntryId(entry)}.${occurrence}` });
   const context = createElement("div", { class: "context panel" });
   const toggleContext = ({ currentTarget: button }) => {
     context.hidden = button.ariaExpanded === "true";

@@ -10,11 +10,14 @@ const maxLineCount = 100_000;
 const urlLifetime = 60_000;
 const statusElement = getElement("action-status");
 
-function saveFile(rows, { range }, extension) {
+function saveFile(rows, { api, range }, extension) {
   const parts = rows.map((row) => `${row}\n`);
   const href = URL.createObjectURL(new Blob(parts, { type: "application/octet-stream" }));
   const time = new Date(range.end).toISOString().replace(/[-:]|\.\d+/g, "");
-  createElement("a", { href, download: `ringlog-${time}.${extension}` }).click();
+  createElement("a", {
+    href,
+    download: `ringlog-${time}${api.hasPartialResult ? "-partial" : ""}.${extension}`,
+  }).click();
   setTimeout(URL.revokeObjectURL, urlLifetime, href);
 }
 

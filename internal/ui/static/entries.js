@@ -3,6 +3,7 @@
 import { createDetails } from "./details.js";
 import { createElement, endsSelection } from "./dom.js";
 import { Highlighter } from "./highlighter.js";
+import { getOccurrence } from "./position.js";
 import { createRowCells, getEntryId } from "./row.js";
 
 /** Selecting text leaves a row as it was. The second click of a double click toggles it, to undo the first. */
@@ -18,10 +19,7 @@ export function createRowFactory(search) {
     highlighter.markMatches(cells.at(-1));
     const summary = createElement("summary", { click: preventToggleBySelection }, cells);
     const row = createElement("details", { class: `entry ${className}`, "data-id": getEntryId(entry) }, summary);
-    const appendDetails = () => {
-      const equalRows = [...document.querySelectorAll(`[data-id="${row.dataset.id}"]`)];
-      row.append(...createDetails(search, entry, equalRows.indexOf(row)));
-    };
+    const appendDetails = () => row.append(...createDetails(search, entry, getOccurrence(row)));
     row.addEventListener("toggle", appendDetails, { once: true });
     return row;
   };

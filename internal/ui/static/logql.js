@@ -57,18 +57,24 @@ export function findLineFilters(query) {
   return filters;
 }
 
-/** Returns query with name=value in its first selector, in place of other matchers of name. */
+/** Returns query with name=value in each selector, in place of other matchers of name. */
 export function setMatcher(query, name, value) {
   const tokens = splitTokens(query);
-  const [open, close] = ["{", "}"].map((brace) => tokens.findIndex((token) => token.text === brace));
-  if (open < 0 || close < open) return `{${formatMatcher(name, value)}}`;
-  const matchers = [];
-  // Each matcher has four tokens: name, operator, value and comma.
-  for (let index = open + 1; index + 2 < close; index += 4) {
-    if (tokens[index].text !== name) matchers.push(query.slice(tokens[index].start, tokens[index + 2].end));
+  let edited = "";
+  let offset = 0;
+  let open = -1;
+  for (const [close, { text, start }] of tokens.entries()) {
+    if (text === "{") open = close;
+    if (text !== "}" || open < 0) continue;
+    const matchers = [];
+    // Each matcher has four tokens: name, operator, value and comma.
+    for (let index = open + 1; index + 2 < close; index += 4) {
+      if (tokens[index].text !== name) matchers.push(query.slice(tokens[index].start, tokens[index + 2].end));
+    }
+    edited += query.slice(offset, tokens[open].end) + [...matchers, formatMatcher(name, value)].join(", ");
+    [offset, open] = [start, -1];
   }
-  matchers.push(formatMatcher(name, value));
-  return query.slice(0, tokens[open].end) + matchers.join(", ") + query.slice(tokens[close].start);
+  return edited === "" ? `{${formatMatcher(name, value)}}` : edited + query.slice(offset);
 }
 
 /** Returns the tokens of a log query, without the parentheses that close it. */
@@ -87,38 +93,65 @@ export const appendStage = (query, stage) => extendPipeline(query, `| ${stage}`)
 
 export const appendLineFilter = (query, operator, text) => extendPipeline(query, `${operator} ${JSON.stringify(text)}`);
 
-/** Returns the value of the filter on detected_level that ends a log query, if there is one, and the query without it. */
+/** Returns the filter on the level that ends a log query, if there is one, and the query without it. */
 export function splitLevelFilter(query) {
-  const [previous, pipe, name, operator, value] = splitPipeline(query).slice(-5);
-  if (!isString(value) || pipe.text + name.text + operator.text !== "|detected_level=") return { unfiltered: query };
-  return { level: unquoteString(value.text), unfiltered: query.slice(0, previous.end) + query.slice(value.end) };
+  const tokens = splitPipeline(query);
+  const pipeIndex = tokens.findLastIndex(({ text }) => text === "|");
+  const stage = tokens.slice(pipeIndex + 1);
+  const isLevelToken = (token) => isString(token) || /^(detected_level(_extracted)?|!?=|and|or)$/.test(token.text);
+  // A line filter with != can follow the stage.
+  const hasLineFilter = stage.some(({ text }, index) => text === "!=" && isString(stage[index - 1]));
+  if (pipeIndex < 1 || stage[1]?.text !== "=" || !stage.every(isLevelToken) || hasLineFilter) {
+    return { unfiltered: query };
+  }
+  const { end } = stage.at(-1);
+  return {
+    filter: query.slice(stage[0].start, end),
+    unfiltered: query.slice(0, tokens[pipeIndex - 1].end) + query.slice(end),
+  };
 }
 
-export function changesLabels(query) {
-  const tokens = splitTokens(query);
-  return tokens.some(({ text }, index) => tokens[index - 1]?.text === "|" && /^(drop|keep|label_format)$/i.test(text));
+/** Returns the name of the first stage that may change the text or the stored labels of a line, other than its colors. */
+export function findChangingStage(query) {
+  const code = splitTokens(query).map((token) => (isString(token) ? '""' : token.text));
+  const stagePattern = /\| (keep|label_format|line_format|unpack|drop(?!( ,)?( __error(_details)?__( ,)?)+ [|)!]))\b/i;
+  return stagePattern.exec(`${code.join(" ")} |`)?.[1];
 }
 
-/** Returns input if it is empty or meant as LogQL, and otherwise a search for it in all streams. Words ignore case. */
+const allStreams = '{service_name=~".+"}';
+const escapeRegex = (text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+
+export const findLongestText = (texts) =>
+  texts.reduce((longest, text) => (text.length > longest.length ? text : longest), "");
+
+function appendTextFilter(query, text) {
+  return text.toLowerCase() === text.toUpperCase()
+    ? appendLineFilter(query, "|=", text)
+    : appendLineFilter(query, "|~", `(?i)${escapeRegex(text)}`);
+}
+
+/** Returns a search in all streams for text as the page shows it: in any case, and with color codes between its words. */
+export function buildTextSearch(text) {
+  const word = findLongestText(text.split(/[^\p{L}\p{M}\p{N}_-]/u));
+  if (word === text || word === "") return appendTextFilter(allStreams, text);
+  // The first filter leaves few lines to decolorize.
+  return appendTextFilter(appendStage(appendTextFilter(allStreams, word), "decolorize"), text);
+}
+
+/** Returns input if it is empty or meant as LogQL, and otherwise a search for it. */
 export function convertToLogql(input) {
-  const texts = splitTokens(input).map((token) => token.text);
-  const startsSelector = (text, index) =>
-    text === "{" && (index === 0 || texts[index - 1] === "(") && !texts[index + 1]?.startsWith('"');
-  const startsVector = (text, index) => text.toLowerCase() === "vector" && texts[index + 1] === "(";
+  const code = splitTokens(input).map((token) => (isString(token) ? '""' : token.text));
+  const logqlPattern =
+    /(^|\( )\{($| \}| [a-z_]\w*( [!=]|$))|(^|[-+*/%^=<>(,] |\b(or|and|unless|bool) )vector \( [^,()]+ \)/i;
   const text = input.trim();
-  if (text === "" || texts.some(startsSelector) || texts.some(startsVector)) return input;
-  const selector = '{service_name=~".+"}';
-  if (/^[|!][=~>]\s*["`]/.test(text)) return `${selector} ${text}`;
-  return /^[\p{L} ]+$/u.test(text)
-    ? appendLineFilter(selector, "|~", `(?i)${text}`)
-    : appendLineFilter(selector, "|=", text);
+  if (text === "" || logqlPattern.test(code.join(" "))) return input;
+  return /^[|!][=~>]\s*["`]/.test(text) ? `${allStreams} ${text}` : buildTextSearch(text);
 }
 
 export function appendLabelFilter(query, name, value) {
   if (!value.includes("\ufffd")) return appendStage(query, formatMatcher(name, value));
   // The API returns an invalid byte as U+FFFD. Only in a regular expression does that character match the byte.
-  const pattern = value.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
-  return appendStage(query, `${name}=~${JSON.stringify(pattern)}`);
+  return appendStage(query, `${name}=~${JSON.stringify(escapeRegex(value))}`);
 }
 
 /** Returns the shortest range in brackets in milliseconds, or Infinity if query has none. */

@@ -145,7 +145,7 @@ sinceSelect.addEventListener("change", () => navigate());
 tenantInput.addEventListener("change", () => navigate());
 tokenInput.addEventListener("change", () => {
   sessionStorage.setItem(tokenStorageKey, tokenInput.value);
-  navigate();
+  navigate({ line: readState().line });
 });
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();

@@ -4,6 +4,7 @@ import { decodeEntries, isTooLarge } from "./api.js";
 
 const pageSize = 200;
 const bulkPageSize = 10_000;
+export const maxTieCount = 50_000;
 const conflictStatus = 409;
 
 /**
@@ -48,3 +49,7 @@ export async function fetchEntries(api, parameters, maxCount) {
     if (added.length < page.limit || entries.length >= maxCount) return entries.slice(0, maxCount);
   }
 }
+
+/** Returns up to maxTieCount entries of query with timestamp, backward. */
+export const fetchTies = (api, query, timestamp) =>
+  fetchEntries(api, { query, start: timestamp, end: timestamp + 1n }, maxTieCount);

@@ -9,22 +9,33 @@ import { removeTerminalSequences } from "./row.js";
 
 const sumNumbers = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
+/** A filter selects by text, so a pattern has one row for all its levels. */
+function groupByPattern(estimates) {
+  const groups = [...Map.groupBy(estimates, ({ regexp }) => regexp).values()].map((members) => ({
+    ...members[0],
+    levels: members.map(({ level }) => level),
+    count: sumNumbers(members.flatMap(({ samples }) => samples.map(([, count]) => count))),
+  }));
+  return groups.sort((first, second) => second.count - first.count);
+}
+
 export async function fetchPatternTable({ api, query, range, navigate }) {
-  const patterns = await api.fetchData("patterns", { query, ...encodeRange(range) });
-  const counts = patterns.map(({ samples }) => sumNumbers(samples.map(([, count]) => count)));
-  const totalCount = sumNumbers(counts);
-  const rows = patterns.map(({ pattern, level }, index) => {
+  const patterns = groupByPattern(await api.fetchData("patterns", { query, ...encodeRange(range) }));
+  const totalCount = sumNumbers(patterns.map(({ count }) => count));
+  const createLevel = (level) =>
+    createElement("div", { class: `level color-${getLevel({ detected_level: level })}` }, level);
+  const rows = patterns.map(({ pattern, regexp, levels, count }) => {
     const addFilter = (operator, showsPatterns) => () =>
-      navigate({ query: appendLineFilter(query, operator, pattern), showsPatterns });
+      navigate({ query: appendLineFilter(query, operator, regexp), showsPatterns });
     return [
-      createMeter(counts[index] / totalCount, formatCompactNumber(counts[index]), "debug"),
-      createElement("span", { class: `level color-${getLevel({ detected_level: level })}` }, level),
+      createMeter(count / totalCount, formatCompactNumber(count), "debug"),
+      levels.map(createLevel),
       createElement("code", {}, removeTerminalSequences(pattern)),
       createElement(
         "span",
         { class: "actions" },
-        createButton("Show", addFilter("|>", false)),
-        createButton("Exclude", addFilter("!>", true)),
+        createButton("Show", addFilter("|~", false)),
+        createButton("Exclude", addFilter("!~", true)),
       ),
     ];
   });

@@ -10,7 +10,7 @@ export function trackPosition(range, signal) {
   let timer;
   const savePosition = () => {
     if (signal.aborted) return;
-    const openIds = listRows().flatMap((row) => (row.open ? [row.dataset.id] : []));
+    const openIds = listRows().flatMap((row) => (row.open ? [`${row.dataset.id}.${getOccurrence(row)}`] : []));
     history.replaceState({ range, rowCount: listRows().length, openIds, scrollY }, "");
   };
   const saveLater = () => {
@@ -21,7 +21,17 @@ export function trackPosition(range, signal) {
   return savePosition;
 }
 
-export const findRow = (id) => listRows().find((row) => row.dataset.id === id);
+/** reference is the start of a row's ID, optionally with "." and the number of earlier rows that have it too. */
+export function findRow(reference) {
+  const [id, occurrence = 0] = reference.split(".");
+  return listRows().filter((row) => `${row.dataset.id}-`.startsWith(`${id}-`))[occurrence];
+}
+
+/** Returns the number of earlier rows with the ID of row. */
+export const getOccurrence = (row) =>
+  listRows()
+    .filter((other) => other.dataset.id === row.dataset.id)
+    .indexOf(row);
 
 /** Resolves when row has its details. */
 export function openRow(row) {

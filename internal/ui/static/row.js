@@ -9,12 +9,22 @@ const terminalSequencePattern = /\x1b(\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b]*(\x07|\x
 
 export const removeTerminalSequences = (text) => text.replace(terminalSequencePattern, "");
 
-/** Returns the timestamp with an FNV-1a hash of the labels and the start of the line. */
-export function getEntryId({ timestamp, labels, line }) {
-  const text = JSON.stringify(labels) + line.length + line.slice(0, 10_000);
+/** Returns the parts of text that have no terminal sequence, control character or invalid byte. */
+export const splitPlainTexts = (text) => text.replace(terminalSequencePattern, "\n").split(/[\p{Cc}\ufffd]/u);
+
+/** Returns the FNV-1a hash of text. */
+function hashText(text) {
   let hash = 0x811c9dc5;
   for (let index = 0; index < text.length; index++) hash = Math.imul(hash ^ text.charCodeAt(index), 0x01000193);
-  return `${timestamp}-${(hash >>> 0).toString(36)}`;
+  return (hash >>> 0).toString(36);
+}
+
+export const formatMetadata = (entry) => JSON.stringify(entry.categorizedFields.structuredMetadata ?? {});
+
+/** Returns the timestamp, a hash of the labels and the start of the line, and a hash of the metadata. */
+export function getEntryId(entry) {
+  const { timestamp, labels, line } = entry;
+  return `${timestamp}-${hashText(JSON.stringify(labels) + line.length + line.slice(0, 10_000))}-${hashText(formatMetadata(entry))}`;
 }
 
 export function createRowCells(entry) {

@@ -6,7 +6,7 @@ import { createButton, createElement, createNotice, getElement, reportFailure } 
 import { createLogDownloadButtons, createMetricDownloadButton } from "./download.js";
 import { createRowFactory } from "./entries.js";
 import { formatBytes, formatCount, formatNumber, toMilliseconds } from "./format.js";
-import { appendLabelFilter, splitLevelFilter } from "./logql.js";
+import { appendStage, buildTextSearch, splitLevelFilter } from "./logql.js";
 import { countKeptEntries, fetchNextPage, fetchPage } from "./pages.js";
 import { fetchPatternTable } from "./patterns.js";
 import { findRow, openRow, restorePosition } from "./position.js";
@@ -58,6 +58,12 @@ function showMetricResult(search, { result, stats }, steps) {
   const limitText = result.length > maxSeriesCount ? `, of which the first ${maxSeriesCount} are drawn` : "";
   statusElement.textContent = `${formatNumber(result.length)} series${limitText} · ${formatStatistics(stats)}`;
   actionsElement.append(createMetricDownloadButton(search, result));
+  if (
+    noticeElement.childElementCount === 0 &&
+    result.some(({ values }) => values.some(([, text]) => text.endsWith("Inf")))
+  ) {
+    showNotice("Some values are infinite", "They are not drawn. The tooltip and the download have them.", "warning");
+  }
   showZoomableChart(search, buildMetricChart(result, search.range, steps));
   if (search.position) restorePosition(search.position);
 }
@@ -65,12 +71,12 @@ function showMetricResult(search, { result, stats }, steps) {
 async function showVolumeChart(search) {
   // The placeholder has the chart's height, so that the rows do not move when it arrives.
   chartElement.replaceChildren(createElement("p", { class: "placeholder" }, "Counting lines…"));
-  const { level: selectedName, unfiltered } = splitLevelFilter(search.query);
-  const selectSeries = (level) =>
-    search.navigate({
-      query: level === selectedName ? unfiltered : appendLabelFilter(unfiltered, "detected_level", level),
-    });
-  showZoomableChart(search, { ...(await fetchVolumeChart(search)), selectedName, selectSeries });
+  const chart = await fetchVolumeChart(search);
+  const { filter, unfiltered } = splitLevelFilter(search.query);
+  const selectedName = filter && chart.series.length === 1 ? chart.series[0].name : undefined;
+  const selectSeries = (item) =>
+    search.navigate({ query: item.name === selectedName ? unfiltered : appendStage(search.query, item.filter) });
+  showZoomableChart(search, { ...chart, selectedName, selectSeries });
 }
 
 async function showLines(search, firstPage) {
@@ -95,7 +101,7 @@ async function showLines(search, firstPage) {
     isLoading = true;
     pageErrorElement.textContent = "";
     await reportFailure(pageErrorElement, async () => {
-      while (!loadMoreButton.hidden && needsMore()) appendPage(await fetchNextPage(api, lastPage));
+      while (!loadMoreButton.hidden && needsMore()) appendPage(await offerPartialAnswer(fetchNextPage(api, lastPage)));
     });
     if (pageErrorElement.textContent) loadMoreButton.scrollIntoView({ block: "nearest" });
     isLoading = false;
@@ -106,7 +112,8 @@ async function showLines(search, firstPage) {
   };
   loadMoreButton.addEventListener("click", loadNextPage, { signal: api.signal });
   appendPage(firstPage);
-  if (position) {
+  // A search that failed, as for a missing token, leaves a position without rows.
+  if (position?.rowCount) {
     await loadPagesWhile(() => entries.length < position.rowCount);
     if (!api.signal.aborted) await restorePosition(position);
   } else if (line) {
@@ -144,16 +151,28 @@ async function showLogResult(search, firstPage) {
   ]);
 }
 
+/** Returns the result of the promise answer. If that fails for lack of replicas, the user may ask for a partial answer. */
+async function offerPartialAnswer(answer) {
+  try {
+    return await answer;
+  } catch (error) {
+    partialButton.hidden = !hasPartialAnswer(error);
+    throw error;
+  }
+}
+
 /** Returns the result of the promise answer, and shows meanwhile that the page is waiting. */
-async function waitForAnswer(answer, signal) {
+async function waitForAnswer(answer, { api: { signal }, query, navigate }) {
   statusElement.textContent = "Searching…";
   const timer = setTimeout(() => {
     statusElement.textContent = `Searching… The node has given no answer for over ${slowAnswerDelay / 1000} s.`;
   }, slowAnswerDelay);
   try {
-    return await answer;
+    return await offerPartialAnswer(answer);
   } catch (error) {
-    partialButton.hidden = !hasPartialAnswer(error);
+    if (error.message.includes("parse error")) {
+      actionsElement.append(createButton("Search for this text", () => navigate({ query: buildTextSearch(query) })));
+    }
     throw error;
   } finally {
     clearTimeout(timer);
@@ -170,7 +189,7 @@ async function runSearch(search) {
     isLive || Number.isFinite(defaultSteps.window)
       ? fetchMatrix(search)
       : fetchPage(api, { query, ...encodeRange(defaultSteps), step: `${defaultSteps.step}ms` });
-  const data = await waitForAnswer(answer, api.signal);
+  const data = await waitForAnswer(answer, search);
   const steps = data.steps ?? defaultSteps;
   const isLogQuery = data.resultType === "streams";
   if (isLive && !isLogQuery) throw new Error("Live mode needs a log query, not a metric query.");

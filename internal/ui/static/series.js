@@ -2,7 +2,7 @@
 
 import { encodeRange, isTooLarge } from "./api.js";
 import { parseSampleValue, toNanoseconds } from "./format.js";
-import { getLevel, hasCustomLevel, levels } from "./levels.js";
+import { buildLevelFilter, getLevel, hasCustomLevel, levels } from "./levels.js";
 import { buildVolumeQuery, findShortestWindow, formatLabels } from "./logql.js";
 
 const defaultStepCount = 250;
@@ -96,7 +96,14 @@ export async function fetchVolumeChart({ api, query, range }) {
   if (result.some(({ metric }) => hasCustomLevel(metric))) {
     result = await fetchCounts("detected_level, detected_level_extracted");
   }
-  const series = levels.map((level) => ({ name: level, color: level, values: [], summary: 0 }));
+  const groups = result.map(({ metric }) => metric);
+  const series = levels.map((level) => ({
+    name: level,
+    color: level,
+    values: [],
+    summary: 0,
+    filter: buildLevelFilter(level, groups),
+  }));
   for (const { metric, values: samples } of result) {
     const item = series[levels.indexOf(getLevel(metric))];
     for (const [seconds, text] of samples) {

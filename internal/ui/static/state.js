@@ -15,7 +15,10 @@ const timePattern = /^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,3}0*)?)?(Z|[+-]
 function parseTime(text) {
   // A query string decodes the unescaped + of an offset as a space.
   const restored = text?.replace(/(:[\d.]+) (\d\d:\d\d)$/, "$1+$2");
-  return timePattern.test(restored) ? Date.parse(restored) : Number.NaN;
+  if (!timePattern.test(restored)) return Number.NaN;
+  // Date.parse moves February 30 into March.
+  const date = restored.slice(0, 10);
+  return new Date(date).toJSON()?.startsWith(date) ? Date.parse(restored) : Number.NaN;
 }
 
 export function readState() {
@@ -61,10 +64,10 @@ export function formatStateUrl(state) {
   return `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
 }
 
-/** Adds a history entry, or replaces the current one, unless the URL already holds state. */
+/** Adds a history entry without a position. It replaces the current one if the URL already holds state. */
 export function writeState(state, { replacesEntry = false } = {}) {
   const search = formatStateUrl(state);
-  if (search !== location.search) history[replacesEntry ? "replaceState" : "pushState"](null, "", search);
+  history[replacesEntry || search === location.search ? "replaceState" : "pushState"](null, "", search);
 }
 
 /** Returns the time range of state at this moment, as {start, end}. */

@@ -22,8 +22,15 @@ class TailHistory {
   /** Maps identities to arrivals, oldest first. */
   #arrivals = new Map();
   #maxSize = 2 * minHistorySize;
+  /** The identities that were reported as dropped and have not arrived since, and the number of forgotten ones. */
+  #dropped = new Set();
+  #forgottenDropCount = 0;
 
-  /** Returns the new entries of frame, newest first, and the number of new entries that it reports as dropped. */
+  get droppedCount() {
+    return this.#dropped.size + this.#forgottenDropCount;
+  }
+
+  /** Returns the new entries of frame, newest first. */
   selectNew(frame) {
     const identities = atob(frame.identities);
     let index = 0;
@@ -31,6 +38,7 @@ class TailHistory {
       const identity = identities.slice(index * identityBytes, (index + 1) * identityBytes);
       const isNew = !this.#arrivals.has(identity);
       this.#arrivals.set(identity, frame.arrivals[index++]);
+      this.#dropped.delete(identity);
       return isNew;
     };
     // A frame lists each stream oldest first.
@@ -38,9 +46,15 @@ class TailHistory {
       stream,
       values: values.filter(addNextEntry).reverse(),
     }));
-    const dropped = (frame.dropped_entries ?? []).filter(({ identity }) => !this.#arrivals.has(atob(identity)));
+    for (const identity of (frame.dropped_entries ?? []).map((entry) => atob(entry.identity))) {
+      if (this.#arrivals.has(identity) || this.#dropped.has(identity)) continue;
+      this.#dropped.add(identity);
+      if (this.#dropped.size <= minHistorySize) continue;
+      this.#dropped.delete(this.#dropped.values().next().value);
+      this.#forgottenDropCount++;
+    }
     if (this.#arrivals.size > this.#maxSize) this.#evictBefore(frame.position);
-    return { entries: decodeEntries(streams), droppedCount: dropped.length };
+    return decodeEntries(streams);
   }
 
   #evictBefore(position) {
@@ -102,7 +116,6 @@ export async function followTail(search, entriesElement, statusElement, errorEle
   const parameters = { query, start: toNanoseconds(range.start), limit: initialRowCount, resume_from: 0 };
   const history = new TailHistory();
   let receivedCount = 0;
-  let droppedCount = 0;
   let reconnectDelay = minReconnectDelay;
   let shown = {};
   /** The entries that have arrived while a row was open or selected, newest first. */
@@ -117,6 +130,7 @@ export async function followTail(search, entriesElement, statusElement, errorEle
     resumeButton.textContent = `Resume (${formatCount(heldCount, "new line")})`;
     const parts = [state === "Live" && isPaused() ? "Paused" : state, `${formatCount(receivedCount, "line")} received`];
     if (receivedCount > maxRowCount) parts.push(`the last ${formatNumber(maxRowCount)} are shown`);
+    const { droppedCount } = history;
     if (droppedCount > 0) parts.push(`at least ${formatCount(droppedCount, "line")} dropped by the server`);
     statusElement.textContent = parts.join(" · ");
   };
@@ -148,10 +162,9 @@ export async function followTail(search, entriesElement, statusElement, errorEle
   const showFrame = (frame) => {
     const added = history.selectNew(frame);
     parameters.resume_from = frame.cursor;
-    receivedCount += added.entries.length;
-    droppedCount += added.droppedCount;
-    heldEntries = added.entries.concat(heldEntries).slice(0, maxRowCount);
-    heldCount += added.entries.length;
+    receivedCount += added.length;
+    heldEntries = added.concat(heldEntries).slice(0, maxRowCount);
+    heldCount += added.length;
     shown = { state: "Live" };
     showHeldEntries();
   };
