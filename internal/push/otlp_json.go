@@ -19,7 +19,10 @@ import (
 // imports gRPC.
 var exportDescriptor = (*logs.LogsData)(nil).ProtoReflect().Descriptor()
 
-var anyValueDescriptor = (*common.AnyValue)(nil).ProtoReflect().Descriptor()
+var (
+	anyValueDescriptor = (*common.AnyValue)(nil).ProtoReflect().Descriptor()
+	keyValueDescriptor = (*common.KeyValue)(nil).ProtoReflect().Descriptor()
+)
 
 // maxMessageDepth lies below the depth at which values are truncated: one level of a map takes three messages.
 const maxMessageDepth = 4 * maxNestingDepth
@@ -28,28 +31,41 @@ const maxMessageDepth = 4 * maxNestingDepth
 // OTLP writes IDs in hexadecimal, and protojson allocates for each value and fails the export for one invalid value.
 func (d *Decoder) transcodeOTLP(message []byte) []byte {
 	d.json.reset(&d.builder, message)
-	d.otlp.transcoded = transcodeMessage(d.otlp.transcoded[:0], &d.json, exportDescriptor, 0)
+	d.otlp.transcoded, _ = transcodeMessage(d.otlp.transcoded[:0], &d.json, exportDescriptor, 0)
 	d.json.expectEnd()
 	return d.otlp.transcoded
 }
 
-func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.MessageDescriptor, depth int) []byte {
+// transcodeMessage appends the members of a message. isMistyped means that it is a value or an attribute in another form than
+// OTLP's, so that the result lacks its content.
+func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.MessageDescriptor, depth int) (_ []byte, isMistyped bool) {
+	requiredMemberCount := 0
+	switch descriptor.Name() {
+	case "AnyValue", "ArrayValue", "KeyValueList":
+		requiredMemberCount = 1
+	case "KeyValue":
+		requiredMemberCount = 2
+	}
 	switch {
 	case len(dst) > s.builder.sizeLimit:
 		s.builder.fail(getSizeError(s.builder.sizeLimit))
 	case depth > maxMessageDepth:
 		s.skipValue(depth)
-		return dst
+		return dst, false
 	case s.peek() != '{' && descriptor == anyValueDescriptor:
-		return appendBytesField(dst, valueStringTag, s.readText())
+		return appendBytesField(dst, valueStringTag, s.readText()), false
+	case s.peek() != '{' && s.peek() != 'n' && requiredMemberCount > 0:
+		return dst, true
 	}
-	fields, start, hasKnownMember, hasUnknownMember := descriptor.Fields(), s.offset, false, false
+	fields, start, knownMemberCount, hasUnknownMember := descriptor.Fields(), s.offset, 0, false
 	for key := range s.readMembers() {
 		field := fields.ByJSONName(viewString(key))
 		if field == nil {
 			field = fields.ByTextName(viewString(key))
 		}
-		hasKnownMember, hasUnknownMember = hasKnownMember || field != nil, hasUnknownMember || field == nil
+		if hasUnknownMember = hasUnknownMember || field == nil; field != nil {
+			knownMemberCount++
+		}
 		switch {
 		case len(dst) > s.builder.sizeLimit:
 			s.builder.fail(getSizeError(s.builder.sizeLimit))
@@ -65,8 +81,41 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 			dst = transcodeField(dst, s, field, depth)
 		}
 	}
-	if descriptor == anyValueDescriptor && hasUnknownMember && !hasKnownMember {
-		return appendBytesField(dst, valueStringTag, bytes.TrimSpace(s.data[start:s.offset]))
+	isMistyped = hasUnknownMember && knownMemberCount < requiredMemberCount
+	if isMistyped && descriptor == anyValueDescriptor {
+		return appendBytesField(dst, valueStringTag, bytes.TrimSpace(s.data[start:s.offset])), false
+	}
+	return dst, isMistyped
+}
+
+// transcodeMistypedAttribute appends a pair with tag for each member of an object. Beside "key", the first other member is the
+// value of that key. Anything but an object gets the name of field.
+func transcodeMistypedAttribute(dst []byte, s *jsonScanner, field protoreflect.FieldDescriptor) []byte {
+	tag := fieldTag(field.Number())<<3 | bytesType
+	if s.peek() != '{' {
+		return appendTextPair(dst, tag, []byte(field.Name()), s.readText())
+	}
+	start := s.offset
+	var key []byte
+	for name := range s.readMembers() {
+		if text := s.readText(); string(name) == "key" {
+			key = text
+		}
+	}
+	if s.builder.err != nil {
+		return dst
+	}
+	s.offset = start
+	for name := range s.readMembers() {
+		if len(dst) > s.builder.sizeLimit {
+			s.builder.fail(getSizeError(s.builder.sizeLimit))
+		}
+		if text := s.readText(); string(name) != "key" && text != nil {
+			if len(key) > 0 {
+				name, key = key, nil
+			}
+			dst = appendTextPair(dst, tag, name, text)
+		}
 	}
 	return dst
 }
@@ -104,9 +153,16 @@ func transcodeField(dst []byte, s *jsonScanner, field protoreflect.FieldDescript
 		return appendInvalidScalar(dst, field, text)
 	}
 	// The length is written afterwards, as a varint padded to 4 bytes.
+	fieldStart, textStart := len(dst), s.offset
 	dst = append(protowire.AppendTag(dst, field.Number(), protowire.BytesType), 0, 0, 0, 0)
 	start := len(dst)
-	dst = transcodeMessage(dst, s, field.Message(), depth+1)
+	dst, isMistyped := transcodeMessage(dst, s, field.Message(), depth+1)
+	if isMistyped && s.builder.err == nil {
+		if dst, s.offset = dst[:fieldStart], textStart; field.Message() == keyValueDescriptor {
+			return transcodeMistypedAttribute(dst, s, field)
+		}
+		return appendBytesField(dst, valueStringTag, s.readText())
+	}
 	length := len(dst) - start
 	copy(dst[start-4:], []byte{byte(length) | 0x80, byte(length>>7) | 0x80, byte(length>>14) | 0x80, byte(length >> 21)})
 	return dst

@@ -95,10 +95,9 @@ func (d *Decoder) decodeSplunkRaw(request *Request, message []byte) {
 	e := d.beginEvents(request, message, splunkLabelNames, nil)
 	var items []byte
 	for line := range bytes.Lines(e.json.data) {
-		if line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); len(line) > 0 {
-			e.selectStream()
-			items = append(items, getSplunkItem(e.addEvent(missingTimestamp, line), SplunkInvalidFormat))
-		}
+		line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
+		e.selectStream()
+		items = append(items, getSplunkItem(e.addEvent(missingTimestamp, line), SplunkInvalidFormat))
 		if e.err != nil {
 			return
 		}

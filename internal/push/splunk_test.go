@@ -51,7 +51,7 @@ func TestSplunkEventKeepsBothServiceNames(t *testing.T) {
 
 func TestSplunkRawLines(t *testing.T) {
 	const labels = `{host="h", service_name="web"}`
-	checkEqual(t, []outputEntry{{Labels: labels, Timestamp: testTime, Line: " a {"}, {Labels: labels, Timestamp: testTime, Line: "b"}},
+	checkEqual(t, []outputEntry{{Labels: labels, Timestamp: testTime, Line: " a {"}, {Labels: labels, Timestamp: testTime}, {Labels: labels, Timestamp: testTime, Line: "b"}},
 		mustDecode(t, newEventRequest(t, SplunkRaw, "host=h&label=service_name=web", " a {\r", "", "b")), ignoreDerivedFields)
 }
 

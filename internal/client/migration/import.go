@@ -98,6 +98,9 @@ func (r *importRun) pushInput(ctx context.Context, input io.Reader) error {
 	if r.export != nil {
 		return r.getIncompleteExportError()
 	}
+	if r.sectionIndex == 0 && r.pushedCount == 0 && len(r.batch) == 0 {
+		return errors.New("the input has no row, not even the header of an export; the command that writes it may have failed")
+	}
 	if err := r.direction.checkEnd(); err != nil {
 		return err
 	}

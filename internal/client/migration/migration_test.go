@@ -102,6 +102,15 @@ func TestExportFailsIfTheServerCountsMoreLines(t *testing.T) {
 	requireExported(t, path, mock.entries)
 }
 
+func TestExportLeavesAFileThatAnotherHasFinishedSinceItsOpening(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "export")
+	file, err := os.Create(path + partialSuffix)
+	requireError(t, err, "")
+	defer file.Close()
+	requireError(t, os.Rename(file.Name(), path), "")
+	requireError(t, lockPartialFile(file), "another export")
+}
+
 func TestExportAcceptsLinesThatArriveMeanwhile(t *testing.T) {
 	mock := newLokiMock(1)
 	export, path := newExport(t, mock)
@@ -166,7 +175,8 @@ func TestImportReportsInvalidInputAndMissingLines(t *testing.T) {
 		input, expectedError string
 		expectedPushCount    int64
 	}{
-		{"", "", 0},
+		{"", "has no row", 0},
+		{"\n", "has no row", 0},
 		{"\ufeff" + exampleRow + "\r\n", "", 1},
 		{exampleRow + exampleRow, "1 lines are missing", 1},
 		{exampleHeader + exampleRow, "incomplete", 0},

@@ -35,9 +35,8 @@ func (e Export) WriteFile(ctx context.Context, path string) (lineCount int64, _ 
 		return 0, err
 	}
 	defer file.Close()
-	// A file system without locks reports another error.
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return 0, fmt.Errorf("another export is writing %s", file.Name())
+	if err := lockPartialFile(file); err != nil {
+		return 0, err
 	}
 	writer := exportWriter{Export: e, output: file, header: begun}
 	start, err := writer.findCheckpoint(ctx, file)
@@ -61,6 +60,22 @@ func (e Export) WriteFile(ctx context.Context, path string) (lineCount int64, _ 
 		return writer.lineCount, err
 	}
 	return writer.lineCount, os.Rename(file.Name(), path)
+}
+
+// lockPartialFile fails if another export has the lock of file, or has renamed or deleted file since it was opened.
+func lockPartialFile(file *os.File) error {
+	// A file system without locks reports another error.
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return fmt.Errorf("another export is writing %s", file.Name())
+	}
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if named, err := os.Lstat(file.Name()); err != nil || !os.SameFile(opened, named) {
+		return fmt.Errorf("another export has just ended %s", file.Name())
+	}
+	return nil
 }
 
 // findCheckpoint adopts the header of a partial file, and returns the prefix to keep. That ends before the millisecond of the last
