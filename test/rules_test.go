@@ -87,6 +87,26 @@ func TestRulesAreReplayedAndSurviveBackupAndRestore(t *testing.T) {
 	client.get("rules").requireStatus(http.StatusNotFound)
 }
 
+func TestSweepRemovesALateUploadOfAlerts(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	cluster.runAdmin(t, "tenant", "delete", "acme", "--confirm", "--wait").requireExit(0)
+	store := cluster.openBucket(t)
+	requireNoError(t, store.Put(t.Context(), "rules/alerts/acme/late", []byte(secretText)))
+	cluster.compact(t, 0)
+	requireEqual(t, 0, len(listKeys(t, store, "rules/alerts/")))
+}
+
+func TestResponsesHideTheSecretsOfReceivers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	cluster.runAdmin(t, "tenant", "set", "acme", "alertmanager_url=http://"+secretText+"@receiver.invalid?token="+secretText).requireExit(0)
+	for _, path := range []string{"/admin/tenants", "/admin/tenants/acme"} {
+		body := cluster.getClient(t, 0, "").send(http.MethodGet, path, nil).requireStatus(http.StatusOK, "receiver.invalid").body
+		requireEqual(t, false, strings.Contains(string(body), secretText))
+	}
+}
+
 // restoreFromBackup makes a backup, and starts a cluster on its restored copy.
 func (c testCluster) restoreFromBackup(t *testing.T) testCluster {
 	t.Helper()

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	prometheusmodel "github.com/prometheus/common/model"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/require"
 	"ringlog/internal/tenant"
@@ -147,5 +149,36 @@ func TestOutageOfTheBucketCausesNoHandover(t *testing.T) {
 			}
 		}
 		require.Equal(c.t, nil, c.nodes[0].ruler.Load().handoverTime.Load())
+	})
+}
+
+func TestEditDuringAShortPartitionAppliesAfterIt(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		// No evaluation fails during the partition, and the next listing is not due yet.
+		group := newGroupWithInterval(maxInterval)
+		c.storeGroup(group)
+		time.Sleep(3*listingPollInterval + 5*time.Second)
+		group.Rules[0].Alert = "Edited"
+		c.nodes[0].peerLoss.set(true)
+		c.storeGroup(group)
+		c.nodes[0].peerLoss.set(false)
+		time.Sleep(2 * announcementRetryInterval)
+		require.Equal(c.t, "Edited", require.Value(c.nodes[0].ruler.Load().serveStatus(c.t.Context(), "acme"))[0].Rules[0].Name)
+	})
+}
+
+func TestTakeoverDuringAnOutageOfTheBucket(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		c.storeGroup(newTestGroup(0))
+		time.Sleep(time.Minute)
+		c.listFaults(c.nodes[0])["outage of the bucket"](true)
+		c.nodes[0].stop()
+		time.Sleep(alertLifetime)
+		knownbug.Expect(c.t, "A takeover of rules needs the bucket", func() error {
+			if received := c.listNotifications("first.invalid"); !received[len(received)-1].EndsAt.After(time.Now()) {
+				return errors.New("the firing alert has expired")
+			}
+			return nil
+		})
 	})
 }

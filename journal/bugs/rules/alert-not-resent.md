@@ -9,3 +9,4 @@
 **Fix.** The worker of each Alertmanager retries, and resends every minute. `endsAt` is 4 minutes after the send.
 
 **Tests.** `TestAlertsAreResentEveryMinuteWhateverTheInterval`.
+A copy of the tester's script waits until only one node evaluates.

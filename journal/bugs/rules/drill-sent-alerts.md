@@ -12,3 +12,4 @@ it.
 **Cost.** A real restore needs one more command.
 
 **Tests.** `TestRestoredClusterSendsNothingUntilItIsConfirmed`, `TestRulesAreReplayedAndSurviveBackupAndRestore`.
+A copy of the tester's script runs the drill although the restore mentions alerts, and then confirms it.

@@ -13,4 +13,5 @@ evaluator checks the tenant between its GET and its PUT, and belongs to one owne
 
 **Cost.** One PUT for each new group; two GETs and a listing for each deleted tenant in a sweep.
 
-**Tests.** `TestPausedSaveOfAlertsDoesNotOutlastTheTenant`.
+**Tests.** `TestPausedSaveOfAlertsDoesNotOutlastTheTenant`, `TestSweepRemovesALateUploadOfAlerts`. The tester's script now delays the PUT that has
+alerts, by 4 s, since the first one is the empty object.

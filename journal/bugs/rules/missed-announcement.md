@@ -10,4 +10,4 @@
 
 **Cost.** Two GETs for each evaluation of a tenant whose queries fail.
 
-**Tests.** `TestThreeRulersAgreeWithAnIdealEvaluator`.
+**Tests.** `TestEditDuringAShortPartitionAppliesAfterIt`, `TestThreeRulersAgreeWithAnIdealEvaluator`.

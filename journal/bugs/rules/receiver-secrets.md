@@ -8,4 +8,5 @@
 
 **Fix.** All use `redact.URL`. A setting with the placeholder is refused, so that a copied response cannot replace a secret.
 
-**Tests.** `TestReceiverURLsAreValidatedAndPrintedWithoutPasswords`, `TestDeliveryErrorsOmitTheSecretsOfTheURL`.
+**Tests.** `TestReceiverURLsAreValidatedAndPrintedWithoutPasswords`, `TestDeliveryErrorsOmitTheSecretsOfTheURL`,
+`TestResponsesHideTheSecretsOfReceivers`.
