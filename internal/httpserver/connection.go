@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -35,6 +36,11 @@ type connection struct {
 	lastProgress, writeStart atomic.Int64
 	// isReading is true during Read.
 	isReading atomic.Bool
+	// readBytes sums the results of the calls of Read that have ended.
+	readBytes atomic.Int64
+	// isResponding is true from the end of the handler of a wholly read HTTP/1 request until the connection is idle. The server
+	// reads meanwhile, but only to notice a disconnection.
+	isResponding atomic.Bool
 	// value holds the result of GetConnectionValue.
 	value atomic.Value
 }
@@ -46,7 +52,7 @@ func (c *connection) getStallDuration(now time.Duration) time.Duration {
 	if start := c.writeStart.Load(); start != 0 {
 		return now - time.Duration(start)
 	}
-	if c.workingCount.Load() > 0 {
+	if c.workingCount.Load() > 0 || c.isResponding.Load() {
 		return 0
 	}
 	return now - time.Duration(c.lastProgress.Load())
@@ -55,7 +61,8 @@ func (c *connection) getStallDuration(now time.Duration) time.Duration {
 // isWaitingForServer reports whether the socket is ready or unused, so that a stall is due to the server's lack of CPU time.
 func (c *connection) isWaitingForServer() (isReady bool) {
 	request := []unix.PollFd{{Events: unix.POLLIN}}
-	if c.writeStart.Load() != 0 {
+	readBytes, isWriting := c.readBytes.Load(), c.writeStart.Load() != 0
+	if isWriting {
 		request[0].Events = unix.POLLOUT
 	} else if !c.isReading.Load() {
 		return true
@@ -65,7 +72,8 @@ func (c *connection) isWaitingForServer() (isReady bool) {
 		_ = socket.Control(func(descriptor uintptr) {
 			request[0].Fd = int32(descriptor)
 			readyCount, _ := unix.Poll(request, 0)
-			isReady = readyCount != 0
+			// A Read may have emptied the socket, and lost the CPU before it returned.
+			isReady = readyCount != 0 || !isWriting && getReceivedBytes(int(descriptor)) > readBytes
 		})
 	}
 	return isReady
@@ -79,6 +87,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	count, err := c.Socket.Read(buffer)
 	c.isReading.Store(false)
+	c.readBytes.Add(int64(count))
 	c.updateHead(func(head *headCounter) { head.readBytes += int64(count) })
 	return count, err
 }
@@ -109,6 +118,8 @@ type trackedBody struct {
 	connection *connection
 	// byteCount is the amount read since the last progress.
 	byteCount int
+	// isFinished is set at the end of the body.
+	isFinished atomic.Bool
 }
 
 func (b *trackedBody) Read(buffer []byte) (int, error) {
@@ -122,6 +133,9 @@ func (b *trackedBody) Read(buffer []byte) (int, error) {
 	b.byteCount += count
 	if count > 0 {
 		b.connection.resetHead(0)
+	}
+	if errors.Is(err, io.EOF) {
+		b.isFinished.Store(true)
 	}
 	return count, err
 }

@@ -49,7 +49,7 @@ func serveWithHeaderTimeout(ctx context.Context, listener net.Listener, handler 
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	closeNewConnectionsAtShutdown(server)
-	resetHeadsOfIdleConnections(server)
+	resetIdleConnections(server)
 	result := make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()
 	select {
@@ -82,13 +82,17 @@ func closeNewConnectionsAtShutdown(server *http.Server) {
 	})
 }
 
-// resetHeadsOfIdleConnections keeps the discarded rest of a body from counting as the head of the next request.
-func resetHeadsOfIdleConnections(server *http.Server) {
+// resetIdleConnections starts the wait for the next request, and keeps the discarded rest of a body from counting as its head.
+func resetIdleConnections(server *http.Server) {
 	previousHook := server.ConnState
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
 		previousHook(socket, state)
 		if tracked := findConnection(socket); tracked != nil && state == http.StateIdle {
 			tracked.resetHead(0)
+			if tracked.isResponding.Load() {
+				tracked.recordProgress()
+				tracked.isResponding.Store(false)
+			}
 		}
 	}
 }

@@ -165,7 +165,7 @@ func (l *limitedListener) evictIfFull() bool {
 		if len(l.connections) < limit-limit/evictionDivisor || !isMajority && longest.duration < stallTimeout {
 			break
 		}
-		if !longest.connection.isWaitingForServer() {
+		if longest.isConfirmed() {
 			l.evictConnection(longest.connection)
 		}
 	}
@@ -176,7 +176,13 @@ func (l *limitedListener) evictIfFull() bool {
 
 type stall struct {
 	connection *connection
-	duration   time.Duration
+	// measurementTime is a reading of getUptime.
+	duration, measurementTime time.Duration
+}
+
+// isConfirmed reports whether the client causes the stall, and the stall has not ended since its measurement.
+func (s stall) isConfirmed() bool {
+	return !s.connection.isWaitingForServer() && s.connection.getStallDuration(s.measurementTime) >= s.duration
 }
 
 // listStalls returns the connections that have kept the server waiting for at least minDuration, longest first.
@@ -184,7 +190,7 @@ func (l *limitedListener) listStalls(minDuration time.Duration) (stalls []stall)
 	now := getUptime()
 	for candidate := range l.connections {
 		if duration := candidate.getStallDuration(now); duration >= minDuration {
-			stalls = append(stalls, stall{candidate, duration})
+			stalls = append(stalls, stall{candidate, duration, now})
 		}
 	}
 	slices.SortFunc(stalls, func(a, b stall) int { return cmp.Compare(b.duration, a.duration) })

@@ -56,6 +56,11 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 		current.resetHead(state.exemptBytes)
 		defer state.release()
 
+		body := &trackedBody{ReadCloser: request.Body, connection: current}
+		defer func() {
+			current.isResponding.Store(request.ProtoMajor == 1 && (request.ContentLength == 0 || body.isFinished.Load()))
+		}()
+
 		listener := current.listener
 		var err error
 		if request.ProtoMajor == 1 && strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
@@ -75,7 +80,7 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 		} else {
 			// The server inspects the type of the original request's body.
 			tracked := request.WithContext(context.WithValue(request.Context(), requestKey{}, state))
-			tracked.Body = &trackedBody{ReadCloser: request.Body, connection: current}
+			tracked.Body = body
 			handler.ServeHTTP(writer, tracked)
 		}
 		if stream, isStream := writer.(*trackedWriter); isStream && state.tenant == "" {
@@ -145,7 +150,7 @@ func (l *limitedListener) evictStalledRequests() (evictedWeight int64) {
 		if evictedWeight > l.maxByMemory/evictionDivisor {
 			break
 		}
-		if weight := longest.connection.requestWeight.Load(); weight > 0 && !longest.connection.isWaitingForServer() {
+		if weight := longest.connection.requestWeight.Load(); weight > 0 && longest.isConfirmed() {
 			evictedWeight += weight
 			l.evictConnection(longest.connection)
 		}

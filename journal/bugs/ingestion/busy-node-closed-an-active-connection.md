@@ -12,7 +12,15 @@ connected at once, and most of them could get no CPU for 50 ms before they sent 
 **Fix.** A connection counts as stalled only while the node reads from it or writes to it. In the test, each client sends its
 request before the next connects.
 
-**What remains.** Under the same load, 20 of 2,000 runs still fail. The probable cause is a server thread that loses the CPU for
-50 ms inside a read, or between a handler and its response. The client then gets no acknowledgement and must retry.
+**Second fix.** Under the same load, 20 of 2,000 runs still failed. Three intervals of the server counted as the client's:
 
-**Tests.** `TestClientWhoseRequestAwaitsItsHandlerIsNotStalled`, which fails without the fix.
+| Interval | Fix |
+| --- | --- |
+| From a read's system call to its return | On Linux, the kernel's count of received bytes is compared with what reads have returned. |
+| From a handler's end to its response, in which `net/http` reads to notice a disconnection | After a wholly read HTTP/1 request, only a blocked write is a stall until the connection is idle. |
+| From the measurement of a stall to the eviction | The stall is measured again. |
+
+**Cost.** One system call for each candidate of an eviction.
+
+**Tests.** `TestClientWhoseRequestAwaitsItsHandlerIsNotStalled`, `TestClientWhoseRequestIsInsideAReadIsNotStalled`,
+`TestClientWhoseResponseIsNotWrittenYetIsNotStalled` and `TestStallThatHasEndedSinceItsMeasurementIsNoReasonToEvict`.

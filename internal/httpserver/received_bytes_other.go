@@ -1,0 +1,5 @@
+//go:build !linux
+
+package httpserver
+
+func getReceivedBytes(int) int64 { return 0 }
