@@ -154,7 +154,7 @@ func (s *server) runTail(request *http.Request, authorization *tenantAuthorizati
 		if err := s.Access.reauthorizeTail(writeContext, request, authorization); err != nil {
 			return err
 		}
-		message, err := opened.OmitDeleted(message)
+		message, err := opened.OmitDeleted(ctx, message)
 		if err != nil {
 			return err
 		}

@@ -1,10 +1,13 @@
 package tail
 
 import (
-	"slices"
+	"cmp"
+	"context"
+	"time"
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/sched"
 )
 
 // A tail reads through queries, which omit deleted entries. An entry that was read before a delete request may still wait in
@@ -22,48 +25,66 @@ func (s *Service) getDeletions(tenant string) model.Deletions {
 //
 // The queue has only the output of the pipeline. If that differs from the stored entry, each entry in the time range of such a
 // request is reported as dropped.
-func (t *Tail) OmitDeleted(message Message) (Message, error) {
-	for _, deletion := range t.service.getDeletions(t.tenant) {
-		mayApply := func(index int) bool {
-			return !deletion.IsRetention && deletion.ArrivalEnd == 0 && deletion.TimeRange.Contains(message.Entries[index].Timestamp) &&
-				!slices.ContainsFunc(message.Copies[index].appliedDeletions, func(applied model.Deletion) bool {
-					return applied.TimeRange == deletion.TimeRange && applied.Query == deletion.Query
-				})
-		}
-		var candidates []int
-		for index := range message.Entries {
-			if mayApply(index) {
-				candidates = append(candidates, index)
+func (t *Tail) OmitDeleted(ctx context.Context, message Message) (Message, error) {
+	deletions := t.service.getDeletions(t.tenant)
+	if len(deletions) == 0 {
+		return message, nil
+	}
+	entries, copies, isRewritten := message.Entries, message.Copies, t.query.RewritesEntries()
+	message.Entries, message.Copies = nil, nil
+	request := sched.Request{Class: sched.Search, Tenant: t.tenant, Priority: time.Now().UnixNano()}
+	err := t.service.scheduler.Run(ctx, request, func(checkpoint func() error) (err error) {
+		var added model.Deletions
+		var matchEntry func(key model.StreamKey, timestamp int64, line []byte) (bool, error)
+		for index, entry := range entries {
+			// The entries of one read are adjacent, and share their list.
+			if applied := copies[index].appliedDeletions; index == 0 || !isSameList(applied, copies[index-1].appliedDeletions) {
+				added = listAddedRequests(deletions, applied)
+				matchEntry = logql.NewDeletionMatcher(added, checkpoint)
+			}
+			isDeleted := added.Overlaps(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
+			if isDeleted && !isRewritten {
+				isDeleted, err = matchEntry(model.AppendStreamKey(nil, entry.Stream), entry.Timestamp, []byte(entry.Line))
+			}
+			if err := cmp.Or(err, checkpoint()); err != nil {
+				return err
+			}
+			if !isDeleted {
+				message.Entries, message.Copies = append(message.Entries, entry), append(message.Copies, copies[index])
+			} else if isRewritten {
+				dropped := DroppedStream{Labels: entry.Stream, Timestamps: []int64{entry.Timestamp}}
+				if t.isResumable {
+					dropped.Identities = []uint64{copies[index].Identity}
+				}
+				message.Dropped = append(message.Dropped, dropped)
 			}
 		}
-		if len(candidates) == 0 {
-			continue
-		}
-		if err := t.applyDeletion(&message, deletion, candidates); err != nil {
-			return Message{}, err
-		}
+		return nil
+	})
+	if err != nil {
+		return Message{}, err
 	}
 	return message, nil
 }
 
-// applyDeletion applies deletion to the entries of message with the sorted indexes candidates.
-func (t *Tail) applyDeletion(message *Message, deletion model.Deletion, candidates []int) error {
-	exclusions, err := logql.CompileDeletions(model.Deletions{deletion})
-	if err != nil {
-		return err
+func isSameList(a, b model.Deletions) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0])
+}
+
+// listAddedRequests returns the delete requests of current that applied lacks.
+func listAddedRequests(current, applied model.Deletions) (added model.Deletions) {
+	type requestKey struct {
+		query     string
+		timeRange model.TimeRange
 	}
-	entries, copies, isRewritten := message.Entries, message.Copies, t.query.RewritesEntries()
-	message.Entries, message.Copies = nil, nil
-	for index, entry := range entries {
-		if _, isCandidate := slices.BinarySearch(candidates, index); isCandidate && isRewritten {
-			dropped := DroppedStream{Labels: entry.Stream, Timestamps: []int64{entry.Timestamp}}
-			if t.isResumable {
-				dropped.Identities = []uint64{copies[index].Identity}
-			}
-			message.Dropped = append(message.Dropped, dropped)
-		} else if !isCandidate || !exclusions.Contains(model.AppendStreamKey(nil, entry.Stream), &model.Entry{Timestamp: entry.Timestamp, Line: []byte(entry.Line)}) {
-			message.Entries, message.Copies = append(message.Entries, entry), append(message.Copies, copies[index])
+	isApplied := make(map[requestKey]bool, len(applied))
+	for _, deletion := range applied {
+		isApplied[requestKey{deletion.Query, deletion.TimeRange}] = true
+	}
+	for _, deletion := range current {
+		if !deletion.IsRetention && deletion.ArrivalEnd == 0 && !isApplied[requestKey{deletion.Query, deletion.TimeRange}] {
+			added = append(added, deletion)
 		}
 	}
-	return nil
+	return added
 }

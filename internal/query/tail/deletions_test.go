@@ -2,16 +2,20 @@ package tail
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/require"
+	"ringlog/internal/sched"
 )
 
 func TestTailOmitsEntriesThatWereDeletedAfterTheirRead(t *testing.T) {
@@ -45,7 +49,7 @@ func TestTailOmitsEntriesThatWereDeletedAfterTheirRead(t *testing.T) {
 					deletions.Store(&model.Deletions{{Query: `{app="a"} |= "secret"`, TimeRange: model.TimeRange{Min: 1, Max: 9}}})
 					batches <- newEntries(4, 1)
 				}
-				message, err := opened.OmitDeleted(message)
+				message, err := opened.OmitDeleted(ctx, message)
 				for _, entry := range message.Entries {
 					sent = append(sent, entry.Timestamp)
 				}
@@ -59,4 +63,24 @@ func TestTailOmitsEntriesThatWereDeletedAfterTheirRead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOmittingDeletedEntriesWaitsForASlotAndEndsWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened := newTestTail(t, `{app="a"}`, fakeSource{})
+		deletions := model.Deletions{{Query: `{app="a"} |~ "a.*b"`, TimeRange: model.TimeRange{Min: 0, Max: 9}}}
+		opened.service.querier = &query.Services{
+			Coordinator: plan.NewCoordinator(plan.Config{GetDeletions: func(string) model.Deletions { return deletions }}),
+		}
+		opened.service.scheduler = sched.New(1)
+		slot, err := opened.service.scheduler.Acquire(t.Context(), sched.Request{Tenant: "other"})
+		require.NoError(t, err)
+		defer slot.Release()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err = opened.OmitDeleted(ctx, Message{Entries: make([]logql.Entry, 1), Copies: make([]Copy, 1)})
+		if !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("expected %v while another tenant holds the only slot, actual %v", context.DeadlineExceeded, err)
+		}
+	})
 }
