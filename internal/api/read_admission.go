@@ -90,12 +90,22 @@ func (s *server) reserveQueryMemory(writer http.ResponseWriter, request *http.Re
 	size += baseQueryBytes + body.reservation.GetBytes()
 	waitContext, cancel := context.WithTimeoutCause(ctx, s.QueryTimeout, errQueryQueueTimeout)
 	defer cancel()
-	reservation, err := s.Memory.Reserve(waitContext, memory.Request{Class: memory.Query, Tenant: tenantID, Bytes: size})
+	reservation, err := s.Memory.Reserve(waitContext, memory.Request{Class: memory.Query, Tenant: tenantID, Bytes: size, Priority: size})
 	reservation.ReleaseAfterResponse(ctx)
+	// The limit on each tenant's heavy queries does not keep those of many tenants from holding all of this memory for minutes.
+	admission.SetHeavyCheck(ctx, func() error {
+		if reservation.IsDepletingProtectedPart() {
+			return errNoMemoryForHeavyQuery
+		}
+		return nil
+	})
 	return err
 }
 
-var errQueryQueueTimeout = status.Errorf(status.RateLimited, "earlier queries held this node's memory for the whole query timeout")
+var (
+	errQueryQueueTimeout     = status.Errorf(status.RateLimited, "earlier queries held this node's memory for the whole query timeout")
+	errNoMemoryForHeavyQuery = status.Errorf(status.RateLimited, "this query is heavy, and the node's remaining memory for queries is for searches")
+)
 
 func measureRequestHead(request *http.Request) int {
 	size := len(request.RequestURI)

@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"ringlog/internal/clock"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/query/admission"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
@@ -69,6 +72,40 @@ func TestExcessReadsAreRefusedForTheirTenantOnly(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHeavyQueriesOfManyTenantsLeaveMemoryForSearches(t *testing.T) {
+	s := newAdmissionServer(t)
+	synctest.Test(t, func(t *testing.T) {
+		var runningCount, refusedCount atomic.Int64
+		start := func(tenantID string, isHeavy bool) {
+			go func() {
+				err := s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
+					if isHeavy {
+						admission.MarkHeavy(request.Context())
+					}
+					runningCount.Add(1)
+					<-request.Context().Done()
+					return request.Context().Err()
+				})(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), tenantID)
+				if status.GetCode(err) == status.RateLimited {
+					refusedCount.Add(1)
+				}
+			}()
+			synctest.Wait()
+		}
+		const heavyCount = 300
+		for index := range heavyCount {
+			start(fmt.Sprint("tenant", index/3), true)
+		}
+		heavyRefusedCount := refusedCount.Load()
+		start("other", false)
+		start("tenant0", false)
+		if runningCount.Load() != heavyCount+2 || heavyRefusedCount > heavyCount*2/3 || refusedCount.Load() != heavyRefusedCount {
+			t.Errorf("%d of %d queries have started; %d were refused, of which %d are heavy",
+				runningCount.Load(), heavyCount+2, refusedCount.Load(), heavyRefusedCount)
+		}
+	})
 }
 
 func TestStalledReaderHoldsItsResultUntilAnotherTenantWaits(t *testing.T) {

@@ -26,6 +26,10 @@ const (
 	Scan
 	// LocalScan is the input of a query task that reads only this node's disk.
 	LocalScan
+	// PreemptibleScan and PreemptibleLocalScan are the input of a query task that still waits for Scan or LocalScan. They have no
+	// reserve, so only a TaskReservation may wait for them.
+	PreemptibleScan
+	PreemptibleLocalScan
 	// PushBody is the bodies of pushes, as far as they have arrived.
 	PushBody
 	// Push is decoded pushes and their records, until they are acknowledged.
@@ -85,11 +89,22 @@ var classTable = [classCount]classShare{
 	Publish:     {name: "publish", reserve: 5, maxBorrowed: 7, hasLargeWaits: true},
 	Compaction:  {name: "compaction", reserve: 4, maxBorrowed: 8, hasLargeWaits: true},
 	RPC:         {name: "rpc", reserve: 1, protected: 1, maxBorrowed: 8},
+
+	// isolated is the size of the largest task.
+	PreemptibleScan:      {name: "preemptible_scan", isolated: 6},
+	PreemptibleLocalScan: {name: "preemptible_local_scan", isolated: 2},
 }
 
 // isForStorage reports whether the class serves its waiters in arrival order, whatever their tenants and sizes. The many
 // merges of small tenants would otherwise starve those of a large one.
-func (c Class) isForStorage() bool { return classTable[c].protected == 0 }
+func (c Class) isForStorage() bool { return classTable[c].protected+classTable[c].isolated == 0 }
+
+// isForTasks reports whether the class serves first the tenant that has held it for the least time, whatever the size of its
+// request. The small tasks of many tenants would otherwise starve a larger one.
+func (c Class) isForTasks() bool { return Scan <= c && c <= PreemptibleLocalScan }
+
+// getPreemptibleClass requires that c is Scan or LocalScan.
+func (c Class) getPreemptibleClass() Class { return c - Scan + PreemptibleScan }
 
 // getBorrowingRank orders the classes that wait for the shared pool, lowest first.
 func (c Class) getBorrowingRank() int {

@@ -3,7 +3,7 @@ package memory
 import "testing"
 
 // exhaustClass reserves all that tenant can get of class, and leaves a further request of it waiting.
-func exhaustClass(t *testing.T, manager *Manager, class Class, tenant string) {
+func exhaustClass(t *testing.T, manager *Manager, class Class, tenant string) *Reservation {
 	reservation := manager.NewReservation(class, tenant)
 	for step := manager.GetBudgetBytes(); step > 0; {
 		if !reservation.TryGrow(reservation.GetBytes() + step) {
@@ -11,6 +11,7 @@ func exhaustClass(t *testing.T, manager *Manager, class Class, tenant string) {
 		}
 	}
 	startReserve(t, manager, class, tenant, 1<<20)
+	return reservation
 }
 
 func TestOrdinaryWorkFitsWhateverOneTenantHolds(t *testing.T) {

@@ -6,6 +6,7 @@
 // part, of which a tenant gets only so much that its total in the class is at most half of what is free there.
 // That part is too small for a whole task or result. So if one tenant holds a class or the pool, the others overcommit the
 // reserves that other classes do not use, up to GetIsolatedBytes. All reservations together stay within the budget.
+// Query tasks, of which any number of tenants can hold a class for minutes, use a TaskReservation.
 //
 // There is no deadlock if every task obeys the rule on Class. A request within GetGuaranteedBytes needs only that the
 // holders of its own class finish, and those wait only for later classes. A larger request also needs the shared pool, but
@@ -18,7 +19,9 @@ package memory
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"ringlog/internal/sched/fairqueue"
 )
@@ -57,8 +60,8 @@ type classState struct {
 	// pending holds the reservation of each waiter in queue.
 	pending map[*fairqueue.Waiter]*Reservation
 	// freeBytes is the unused part of the reserve. It is negative while the class borrows.
-	freeBytes, freeProtectedBytes int64
-	reservedBytes                 int64
+	freeBytes, freeProtectedBytes  int64
+	reservedBytes, overcommitBytes int64
 }
 
 // NewManager returns the manager of a process whose resident memory must stay below limitBytes. The caller must Close it.
@@ -71,7 +74,7 @@ func NewManager(limitBytes int64) *Manager {
 		m.freeUnprotectedBytes += m.getShare(share.reserve)
 		m.classes[class] = classState{
 			freeBytes: m.getShare(share.reserve), freeProtectedBytes: m.getShare(share.protected),
-			pending: map[*fairqueue.Waiter]*Reservation{},
+			pending: map[*fairqueue.Waiter]*Reservation{}, queue: fairqueue.Queue{IgnoresRequestedWeight: Class(class).isForTasks()},
 		}
 	}
 	for class := range m.overflows {
@@ -204,6 +207,21 @@ func (m *Manager) IsDelayingOtherTails(tenant string) bool {
 	return holder.GetHeldWeight() > 0 && next != nil && next.Tenant != holder && next.GetTotalWeight() <= m.GetIsolatedBytes(Tail)
 }
 
+// IsDelayingOtherPushes reports whether a tenant other than tenant is next in Push, or waits for DecodeOverflow while tenant holds it.
+func (m *Manager) IsDelayingOtherPushes(tenant string) bool {
+	if m == nil {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	queue, turn := &m.classes[Push].queue, &m.overflows[DecodeOverflow]
+	if next := queue.GetNext(); next != nil && next.Tenant != queue.FindTenant(tenant) {
+		return true
+	}
+	return len(turn.holders) > 0 && turn.holders[0].request.Tenant == tenant &&
+		slices.ContainsFunc(turn.waiters, func(waiter *Overflow) bool { return waiter.request.Tenant != tenant })
+}
+
 // The remaining methods require m.mutex.
 
 func (m *Manager) addUnreservedBytes(deltaBytes int64) {
@@ -219,7 +237,7 @@ func (m *Manager) waitForBytes(ctx context.Context, reservation *Reservation, si
 		return nil
 	}
 	m.sequence++
-	queued := fairqueue.Request{Tenant: reservation.tenant, Weight: size, Priority: priority}
+	queued := fairqueue.Request{Tenant: reservation.tenant, Weight: size, Priority: priority, Tier: reservation.tier}
 	if size > max(m.GetGuaranteedBytes(class), m.GetIsolatedBytes(class)) && !class.isForStorage() {
 		queued.Tier = 1
 	}
@@ -276,8 +294,25 @@ func (m *Manager) allocate(reservation *Reservation, size, totalBytes int64, seq
 	case m.canOvercommit(reservation, size, totalBytes):
 		m.resizeReservation(reservation, reservedParts{overcommitBytes: size})
 	default:
+		return m.allocateBesideFlushes(reservation, size, sequence)
+	}
+	return true
+}
+
+// allocateBesideFlushes lets results overcommit what they lack only because flushes have borrowed it. Those hold their memory for
+// as long as the bucket is unreachable.
+func (m *Manager) allocateBesideFlushes(reservation *Reservation, size int64, sequence uint64) bool {
+	class := reservation.class
+	if class != LogResult && class != Aggregate || !m.isWithinBorrowLimit(class, size+m.classes[class].overcommitBytes) {
 		return false
 	}
+	ordinaryBytes := max(m.classes[class].freeBytes, 0) + m.getBorrowableBytes(class, sequence)
+	overcommitBytes := size - ordinaryBytes
+	if overcommitBytes+m.classes[LogResult].overcommitBytes+m.classes[Aggregate].overcommitBytes > -m.classes[Flush].freeBytes ||
+		m.overcommitBytes+overcommitBytes > m.getShare(maxOvercommitPercent) {
+		return false
+	}
+	m.resizeReservation(reservation, reservedParts{ordinaryBytes: ordinaryBytes, overcommitBytes: overcommitBytes})
 	return true
 }
 
@@ -302,6 +337,9 @@ func (m *Manager) tryAllocate(reservation *Reservation, size int64) bool {
 // resizeReservation adds the sizes in added, which may be negative, to the parts of reservation.
 func (m *Manager) resizeReservation(reservation *Reservation, added reservedParts) {
 	state := &m.classes[reservation.class]
+	if reservation.class.isForTasks() && reservation.sumBytes() == 0 {
+		reservation.grantTime = time.Now()
+	}
 	reservation.ordinaryBytes += added.ordinaryBytes
 	reservation.protectedBytes += added.protectedBytes
 	reservation.overcommitBytes += added.overcommitBytes
@@ -310,6 +348,7 @@ func (m *Manager) resizeReservation(reservation *Reservation, added reservedPart
 	state.freeProtectedBytes -= added.protectedBytes
 	m.freeUnprotectedBytes -= added.ordinaryBytes + added.overcommitBytes
 	m.overcommitBytes += added.overcommitBytes
+	state.overcommitBytes += added.overcommitBytes
 	state.reservedBytes += added.sumBytes()
 	m.reservedBytes += added.sumBytes()
 	m.store.setUnreservedBytes(m.GetBudgetBytes() - m.reservedBytes)

@@ -62,6 +62,8 @@ type Overflow struct {
 	granted chan struct{}
 	// isOverdue is set for a request within the allowance that has waited for preemptionDelay.
 	isBeyondCapacity, isOverdue bool
+	// wasOvertaken is set once overdue requests have moved ahead of this one. No later ones do, unless its tenant has a turn first.
+	wasOvertaken bool
 }
 
 // overflowState is the state of one OverflowClass. The manager's mutex guards it.
@@ -216,9 +218,12 @@ func (s *overflowState) grantWaiter(index int) {
 }
 
 // moveToBack moves the selected waiters behind the others, and otherwise keeps their order.
-func (s *overflowState) moveToBack(isSelected func(*Overflow) bool) {
+func (s *overflowState) moveToBack(isOvertaking bool, isSelected func(*Overflow) bool) {
 	selected := slices.DeleteFunc(slices.Clone(s.waiters), func(waiter *Overflow) bool { return !isSelected(waiter) })
 	s.waiters = append(slices.DeleteFunc(s.waiters, isSelected), selected...)
+	for _, waiter := range selected {
+		waiter.wasOvertaken = isOvertaking
+	}
 }
 
 // grantOverflows gives the capacity only to the first waiter, so that smaller requests cannot starve it.
@@ -231,7 +236,7 @@ func (m *Manager) grantOverflows(class OverflowClass) {
 			break
 		}
 		state.grantWaiter(0)
-		state.moveToBack(func(waiter *Overflow) bool { return waiter.request.Tenant == first.Tenant })
+		state.moveToBack(false, func(waiter *Overflow) bool { return waiter.request.Tenant == first.Tenant })
 	}
 	for index := 0; allowanceBytes > 0 && index < len(state.waiters); index++ {
 		waiter := state.waiters[index]
@@ -253,7 +258,7 @@ func (o *Overflow) preemptLargestTenant(state *overflowState) {
 	if o.isOverdue = totalBytes > 0 && totalBytes <= o.manager.getAllowanceBytes(o.request.Class); !o.isOverdue {
 		return
 	}
-	state.moveToBack(func(waiter *Overflow) bool { return !waiter.isOverdue })
+	state.moveToBack(true, func(waiter *Overflow) bool { return !waiter.isOverdue && !waiter.wasOvertaken })
 	if o.manager.grantOverflows(o.request.Class); o.isGranted() {
 		return
 	}

@@ -45,7 +45,7 @@ func (l *randomLoad) runTask(random *rand.Rand, tenantCount int) {
 	tenant, getLimit := fmt.Sprint(random.IntN(tenantCount)), l.manager.GetMaxBytes
 	mayHaveBorrowed := false
 	for class := Class(random.IntN(int(classCount))); class < classCount; class += Class(1 + random.IntN(6)) {
-		if mayHaveBorrowed && class.isForStorage() {
+		if mayHaveBorrowed && class.isForStorage() || class == PreemptibleScan || class == PreemptibleLocalScan {
 			continue
 		}
 		reservation, err := l.acquireMemory(ctx, random, Request{Class: class, Tenant: tenant, Bytes: getLimit(class) >> random.IntN(6)})

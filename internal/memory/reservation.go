@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // Reservation is memory of one class that is charged to one tenant. It is safe for concurrent use. A nil *Reservation
@@ -11,8 +12,12 @@ type Reservation struct {
 	manager *Manager
 	class   Class
 	tenant  string
-	// The manager's mutex guards reservedParts.
+	// tier is the fairqueue.Request.Tier of its waits.
+	tier int
+	// The manager's mutex guards the remaining fields.
 	reservedParts
+	// grantTime is when a reservation of a class for tasks was last empty.
+	grantTime time.Time
 }
 
 // reservedParts divides a size by its source: ordinaryBytes is from the reserve of the class or the shared pool,
@@ -42,6 +47,17 @@ func (r *Reservation) GetBytes() int64 {
 	r.manager.mutex.Lock()
 	defer r.manager.mutex.Unlock()
 	return r.sumBytes()
+}
+
+// IsDepletingProtectedPart reports whether r is in the protected part of its class, of which less than half is free.
+func (r *Reservation) IsDepletingProtectedPart() bool {
+	if r == nil {
+		return false
+	}
+	m := r.manager
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return r.protectedBytes > 0 && m.classes[r.class].freeProtectedBytes < m.getShare(classTable[r.class].protected)/2
 }
 
 // TryGrow raises the size to totalBytes, and reports whether the reservation now has at least that size. It never blocks,
@@ -91,7 +107,11 @@ func (r *Reservation) Shrink(totalBytes int64) {
 		ordinaryBytes: overcommitBytes + protectedBytes - size, protectedBytes: -protectedBytes, overcommitBytes: -overcommitBytes,
 	})
 	queue := &m.classes[r.class].queue
-	queue.Release(queue.FindTenant(r.tenant), size, 0)
+	var holdTime time.Duration
+	if r.class.isForTasks() && r.sumBytes() == 0 {
+		holdTime = time.Since(r.grantTime)
+	}
+	queue.Release(queue.FindTenant(r.tenant), size, holdTime)
 	m.grantWaiters()
 }
 

@@ -203,6 +203,23 @@ func TestSmallSearchDoesNotWaitForFullScanMemory(t *testing.T) {
 	}
 }
 
+func TestSearchDoesNotWaitForTheMemoryOfLongTasks(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.pushWideBlocks(10, 20, false)
+	c.pushNumberedLines(30, 10)
+	for _, q := range c.queriers {
+		for _, class := range []memory.Class{memory.Scan, memory.LocalScan} {
+			for _, tenant := range []string{testTenant, "first", "second"} {
+				memorytest.ExhaustClass(q.config.Memory, class, tenant)
+			}
+		}
+	}
+	result, err := c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, 10))
+	if err != nil || len(result.Entries) != 10 {
+		t.Errorf("expected 10 entries, actual %d and error %v", len(result.Entries), err)
+	}
+}
+
 func TestRefusedRequests(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 3, func(config *query.Config) { config.MaxSeries = 10 })

@@ -14,7 +14,7 @@ So each use keeps a capacity, and **the nominal sum still exceeds `--memory-limi
 
 No size makes room for any number of tenants, so the two isolation bugs needed preemption. A list that has waited for a second restarts a query of a
 tenant with 1.5 times as much; equal tenants still take turns. A tail whose client stalls on a wide entry is disconnected, like a stalled reader of a result.
-The cost is that the largest tenant's query can restart until its timeout while smaller tenants keep the pool full.
+A query is [preempted and overtaken only once](../bugs/queries/largest-query-restarted-until-its-timeout.md).
 
 Lists of records take the class or the pool, whichever is free first, which gives them four times the room. A list beyond the capacity still runs alone.
 

@@ -34,6 +34,8 @@ type runningQuery struct {
 	signature uint64
 	// releaseLease is nil once the query is finished.
 	releaseLease func()
+	// checkHeavy is nil without SetHeavyCheck.
+	checkHeavy func() error
 }
 
 type queryKey struct{}
@@ -49,9 +51,21 @@ func (c *Controller) Admit(ctx context.Context, tenant string) (context.Context,
 }
 
 // MarkHeavy records that the query of ctx, if there is one, may take far longer than a search. If its tenant has too many
-// heavy queries, the refusal cancels ctx.
+// heavy queries, or the check of SetHeavyCheck fails, the refusal cancels ctx.
 func MarkHeavy(ctx context.Context) {
-	updateQuery(ctx, func(query *runningQuery) { query.raiseClass(classHeavy) })
+	updateQuery(ctx, func(query *runningQuery) {
+		if query.key.Class != classHeavy && query.checkHeavy != nil {
+			if err := query.checkHeavy(); err != nil {
+				query.cancel(err)
+			}
+		}
+		query.raiseClass(classHeavy)
+	})
+}
+
+// SetHeavyCheck makes MarkHeavy refuse the query of ctx with the error of check, which must not block.
+func SetHeavyCheck(ctx context.Context, check func() error) {
+	updateQuery(ctx, func(query *runningQuery) { query.checkHeavy = check })
 }
 
 // maxCheapBytes is a scan of some tens of milliseconds, which is about what the rest of a query costs.

@@ -149,6 +149,36 @@ func TestWaitingListPreemptsOnlyALargerTenant(t *testing.T) {
 	})
 }
 
+func TestLargestQueryFinishesWhileSmallerTenantsFillTheListQuota(t *testing.T) {
+	for _, smallTenantCount := range []int{3, 8} {
+		manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+		synctest.Test(t, func(t *testing.T) {
+			coordinator := NewCoordinator(Config{Memory: manager})
+			runQuery := func(tenant string, objectCount int64, runTime time.Duration) error {
+				_, err := coordinator.Run(t.Context(), Request{Tenant: tenant, ResultClass: memory.Aggregate}, func(ctx context.Context, query *Query) error {
+					if err := query.reserveObjects(ctx, objectCount); err != nil {
+						return err
+					}
+					wait.Sleep(ctx, runTime)
+					return ctx.Err()
+				})
+				return err
+			}
+			for index := range smallTenantCount {
+				go func() {
+					for t.Context().Err() == nil {
+						_ = runQuery(fmt.Sprint("small", index), quotaObjectCount/2, 5*time.Second)
+					}
+				}()
+				time.Sleep(100 * time.Millisecond)
+			}
+			if err := runQuery("large", quotaObjectCount, 10*time.Second); err != nil {
+				t.Errorf("beside %d tenants: %v", smallTenantCount, err)
+			}
+		})
+	}
+}
+
 func TestOneTenantLeavesAnAllowanceForOthers(t *testing.T) {
 	runQuotaTest(t, func(t *testing.T, startQuery func(string, int64) *listingQuery) {
 		first := startQuery("other", quotaObjectCount)

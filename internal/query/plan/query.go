@@ -41,7 +41,7 @@ type Query struct {
 	lists         listMemory
 	// view is set during RunWithView.
 	view *snapshot.View
-	// preempt cancels the current attempt, which then restarts.
+	// preempt cancels the current attempt, which then restarts. It is nil after that, so that the query finishes.
 	preempt func()
 
 	// mutex guards the remaining fields.
@@ -60,13 +60,17 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 		q.result.ReleaseAfterResponse(ctx)
 	}()
 	manager := q.coordinator.config.Memory
+	wasPreempted := false
 	return manager.RunWithRestart(ctx, memory.Request{Class: class, Tenant: q.tenant}, func(result *memory.Reservation) error {
 		// The end of ctx releases attemptContext.
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		q.result, q.preempt = result, func() { cancel(errPreempted) }
+		if wasPreempted {
+			q.preempt = nil
+		}
 		err := execute(attemptContext, q)
 		if err != nil && errors.Is(context.Cause(attemptContext), errPreempted) {
-			err = result.NewRestartError(0, 0)
+			err, wasPreempted = result.NewRestartError(0, 0), true
 		}
 		manager.AddUnreservedBytes(-q.overcommitBytes)
 		q.overcommitBytes = 0
@@ -102,7 +106,7 @@ func getRestartBytes(manager *memory.Manager, size int64) int64 {
 	if limitBytes := manager.GetIsolatedBytes(memory.LogResult); size+size/4 <= limitBytes {
 		return min(restartHeadroom*size, limitBytes)
 	}
-	// Flushes can be blocked for a whole outage, so a further restart costs less than any headroom that waits for them.
+	// Beside blocked flushes, more would take the overcommit that isolates other tenants, so a further restart costs less.
 	if limitBytes := manager.GetAvailableBytesExcludingFlush(memory.LogResult); size <= limitBytes {
 		return min(restartHeadroom*size, limitBytes)
 	}

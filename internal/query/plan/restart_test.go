@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
 )
@@ -30,13 +29,18 @@ func TestRestartDoesNotWaitForBlockedFlushes(t *testing.T) {
 }
 
 func TestRestartOfTheLargestResultsDoesNotWaitForBlockedFlushes(t *testing.T) {
-	knownbug.Expect(t, "A large query can wait for blocked flushes", func() error { return reserveExcludingFlush(t, 24<<20) })
+	for _, resultBytes := range []int64{24 << 20, 38 << 20} {
+		if err := reserveExcludingFlush(t, resultBytes); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 // reserveExcludingFlush returns an error if the restart for resultBytes waits once flushes hold all that they can get.
 func reserveExcludingFlush(t *testing.T, resultBytes int64) error {
 	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
 	request := memory.Request{Class: memory.LogResult, Tenant: "other", Bytes: getRestartBytes(manager, resultBytes)}
+	request.Bytes = min(request.Bytes, manager.GetMaxBytes(request.Class)) // As in RunWithRestart.
 	memorytest.ExhaustClass(manager, memory.Flush, "")
 	if _, isGranted := manager.TryReserve(request); !isGranted || request.Bytes < resultBytes {
 		return fmt.Errorf("a result of %d bytes waits for a reservation of %d", resultBytes, request.Bytes)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/dustin/go-humanize"
 
 	"ringlog/internal/memory"
@@ -15,6 +17,14 @@ func (h Header) GetSlotRequest() sched.Request {
 		request.Class = sched.Scan
 	}
 	return request
+}
+
+// maxSearchSlack exceeds the time from the start of a search's largest task to its Priority. A heavy query adds its timeout to that.
+const maxSearchSlack = 20 * time.Second
+
+// IsOfHeavyQuery is IsHeavy, but also holds in the first second of a heavy query, in which its tasks get the CPU as searches.
+func (h Header) IsOfHeavyQuery(now time.Time) bool {
+	return h.IsHeavy || h.Priority > now.Add(maxSearchSlack).UnixNano()
 }
 
 // GetMaxResultBytes returns the limit on the result of a query.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func TestTaskSurvivesCorruptCacheFilesInSeveralRoundTrips(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = task.run(t.Context(), func() error {
+	err = task.run(t.Context(), func(context.Context) error {
 		for _, key := range keys {
 			data := make([]byte, len(intact))
 			if err := task.Fetch(t.Context(), []block.Read{{Object: key, Data: data}}); err != nil {

@@ -33,7 +33,7 @@ func (t *Task) growOverflow(reservedBytes int64) error {
 	if t.overflow != nil {
 		t.overflow.Resize(request.Bytes)
 	} else if t.overflow = t.worker.config.Memory.TryAcquireOverflow(request); t.overflow == nil {
-		return t.newRestartError()
+		return errRestart
 	}
 	return nil
 }

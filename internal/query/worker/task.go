@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/memory"
@@ -37,7 +38,7 @@ type Task struct {
 	worker *Worker
 	header wire.Header
 	slot   *sched.Slot
-	memory *memory.Reservation
+	memory *memory.TaskReservation
 	// exclusions and purgedObjects are the compiled deletions of header.
 	exclusions    block.Exclusions
 	purgedObjects map[string]bool
@@ -84,36 +85,38 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 	return t, nil
 }
 
-// run calls compute until it has had enough memory. After corrupt data, which may have come from the disk cache, it repeats
-// it once without reading that cache.
-func (t *Task) run(ctx context.Context, compute func() error) error {
+// errRestart makes Task.run release the task's resources, and run it again with getMemoryBytes.
+var errRestart = errors.New("the task must restart with more memory")
+
+// run calls compute until it has had enough memory for long enough. After corrupt data, which may have come from the disk cache, it
+// repeats it once without reading that cache.
+func (t *Task) run(ctx context.Context, compute func(context.Context) error) error {
 	config := &t.worker.config
-	request := memory.Request{Class: t.getMemoryClass(), Tenant: t.header.Tenant, Bytes: t.getMemoryBytes(), Priority: t.header.Priority}
-	return config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) (err error) {
-		t.memory = reservation
-		if t.slot, err = config.Scheduler.Acquire(ctx, t.header.GetSlotRequest()); err != nil {
-			return err
-		}
-		if err := t.compileDeletions(); err != nil {
-			return err
-		}
-		t.missingRecords = nil
-		err = compute()
+	t.memory = config.Memory.NewTaskReservation(t.getMemoryClass(), t.header.Tenant, t.header.Priority, t.header.IsOfHeavyQuery(time.Now()))
+	for {
+		err := t.memory.Run(ctx, t.getMemoryBytes(), func(ctx context.Context) (err error) {
+			if t.slot, err = config.Scheduler.Acquire(ctx, t.header.GetSlotRequest()); err != nil {
+				return err
+			}
+			if err := t.compileDeletions(); err != nil {
+				return err
+			}
+			t.missingRecords = nil
+			return compute(ctx)
+		})
 		isCorrupt := errors.Is(err, block.ErrCorrupt)
 		if isCorrupt {
 			t.evictCachedObjects()
 		}
-		if !reservation.IsRestartError(err) && (!isCorrupt || t.hasSeenCorruption) {
+		if !errors.Is(err, errRestart) && !errors.Is(err, memory.ErrPreempted) && (!isCorrupt || t.hasSeenCorruption) {
 			return cmp.Or(err, t.unreadableRecord)
 		}
 		t.hasSeenCorruption = t.hasSeenCorruption || isCorrupt
 		t.releaseResources()
-		return cmp.Or(t.waitForOverflow(ctx), t.newRestartError())
-	})
-}
-
-func (t *Task) newRestartError() error {
-	return t.memory.NewRestartError(t.getMemoryBytes(), t.header.Priority)
+		if err := t.waitForOverflow(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 func (t *Task) evictCachedObjects() {
@@ -182,7 +185,7 @@ func (t *Task) growReservation() error {
 		return nil
 	}
 	if t.memory.GetBytes() < t.worker.config.Memory.GetMaxBytes(t.getMemoryClass()) {
-		return t.newRestartError()
+		return errRestart
 	}
 	// Waiting would not yield more. The task has the whole reserve of its class, which must do for its bounded input.
 	if t.isOversized(t.memory.GetBytes()) {

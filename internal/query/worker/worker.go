@@ -1,7 +1,7 @@
 // Package worker runs the tasks of queries on the bytes that this node has or can fetch: its records, its disk cache and
 // the bucket. It calls no other node, and keeps nothing of a query between two tasks.
 //
-// A task reserves its memory once, and then holds a CPU slot except while it waits for a read. A task without sections takes
+// A task reserves its memory, and then holds a CPU slot except while it waits for a read. A task without sections takes
 // its memory from another class than those that may wait for the bucket, so an outage of the bucket does not delay it.
 package worker
 
@@ -94,7 +94,7 @@ func Handle[Parameters, Result any](w *Worker, procedure wire.Procedure[Paramete
 		}
 		defer w.finishTask(task)
 		var reply wire.Reply[Result]
-		err = task.run(ctx, func() (err error) {
+		err = task.run(ctx, func(ctx context.Context) (err error) {
 			reply.Result, err = handle(ctx, task, &request.Parameters)
 			return err
 		})

@@ -11,6 +11,9 @@ import (
 // Queue orders the waiters for one resource, and records what each tenant holds. Its owner decides when a waiter fits,
 // and serializes all calls. The zero value is empty.
 type Queue struct {
+	// IgnoresRequestedWeight orders the tenants by what they hold, instead of what they would hold after their next grant.
+	IgnoresRequestedWeight bool
+
 	tenants map[string]*Tenant
 	// waitingTenants holds the tenants that have at least one waiter.
 	waitingTenants indexedHeap[*Tenant]
@@ -24,6 +27,7 @@ type Queue struct {
 // Tenant is the state of a tenant that holds weight or waits.
 type Tenant struct {
 	heapIndex
+	queue      *Queue
 	name       string
 	heldWeight int64
 	usage      time.Duration
@@ -43,7 +47,11 @@ func (t *Tenant) GetHeldWeight() int64 {
 
 func (t *Tenant) isBefore(other *Tenant) bool {
 	next, otherNext := t.waiters[0], other.waiters[0]
-	return cmp.Or(cmp.Compare(next.tier, otherNext.tier), cmp.Compare(next.GetTotalWeight(), otherNext.GetTotalWeight()),
+	weight, otherWeight := next.GetTotalWeight(), otherNext.GetTotalWeight()
+	if t.queue.IgnoresRequestedWeight {
+		weight, otherWeight = t.heldWeight, other.heldWeight
+	}
+	return cmp.Or(cmp.Compare(next.tier, otherNext.tier), cmp.Compare(weight, otherWeight),
 		cmp.Compare(t.usage, other.usage), cmp.Compare(t.sequence, other.sequence)) < 0
 }
 
@@ -119,7 +127,7 @@ func (q *Queue) Hold(name string, weight int64) *Tenant {
 		if q.tenants == nil {
 			q.tenants = map[string]*Tenant{}
 		}
-		tenant = &Tenant{name: name, usage: q.virtualTime}
+		tenant = &Tenant{queue: q, name: name, usage: q.virtualTime}
 		q.tenants[name] = tenant
 	}
 	tenant.heldWeight += weight

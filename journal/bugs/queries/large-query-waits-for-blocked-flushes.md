@@ -1,4 +1,4 @@
-# A large query can wait for blocked flushes (partly fixed)
+# A large query waited for blocked flushes
 
 **Found by** an independent tester (a model), on the fixes for equal timestamps.
 
@@ -13,8 +13,8 @@ A query that restarts for memory asked for four times its size, so from about 3%
 
 **Cost.** While memory is short, a query that grows beyond that size can restart once more.
 
-**What remains (open).** A larger result needs the memory that the flushes really use. Flushes that never borrow would free it, but
-would lower the throughput of ingestion, and that was not tried.
+**Second fix.** A larger result still needed what the flushes had borrowed. Results now overcommit that amount from the unused reserves of
+other classes, within the budget. Meanwhile less overcommit remains for isolating other tenants: at least 17.5% of the budget instead of 30%.
 
-**Tests.** `TestRestartDoesNotWaitForBlockedFlushes`. `TestRestartOfTheLargestResultsDoesNotWaitForBlockedFlushes` is expected to fail.
+**Tests.** `TestRestartDoesNotWaitForBlockedFlushes` and `TestRestartOfTheLargestResultsDoesNotWaitForBlockedFlushes`.
 The tester's exports stalled neither with nor without the fix in one later run of each, so only the package test shows its effect.
