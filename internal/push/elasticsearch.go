@@ -138,7 +138,13 @@ func (e *eventDecoder) decodeBulkItem(action bulkAction) bool {
 	return e.addEvent(timestamp, line)
 }
 
+// maxActionLineBytes bounds the input of actionLinePattern, which has no checkpoints. It is several times an action with all its fields.
+const maxActionLineBytes = 8 << 10
+
 func isActionLine(line []byte) bool {
+	if len(line) > maxActionLineBytes {
+		return false
+	}
 	// The first key excludes nearly all documents, at a lower cost than the pattern.
 	_, rest, _ := strings.Cut(viewString(line), `"`)
 	firstKey, _, _ := strings.Cut(rest, `"`)

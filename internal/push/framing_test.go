@@ -75,7 +75,8 @@ func TestMissingBulkDocumentRejectsTheRequest(t *testing.T) {
 			requireInvalidPush(t, newEventRequest(t, ElasticsearchBulk, "", first, second, actions[0], testDocument), "expected a document")
 		}
 	}
-	for _, document := range []string{`{"update":{"user":"a"}}`, `{"index":{},"log":"a"}`, `{"index":1}`} {
+	longDocument := `{"index":{"_index":"` + strings.Repeat("a", 8<<10) + `"}}`
+	for _, document := range []string{`{"update":{"user":"a"}}`, `{"index":{},"log":"a"}`, `{"index":1}`, longDocument} {
 		checkEqual(t, []string{document}, listLines(mustDecode(t, newEventRequest(t, ElasticsearchBulk, "", actions[0], document))))
 	}
 }

@@ -89,6 +89,14 @@ func (s *Slot) GetWaitTime() time.Duration {
 	return s.waitTime
 }
 
+// GetComputeTime returns the total time of the slot's finished time slices.
+func (s *Slot) GetComputeTime() time.Duration {
+	if s == nil {
+		return 0
+	}
+	return s.computeTime
+}
+
 // getPriority postpones a search in proportion to its compute time, so that a short one overtakes the long ones of its tenant
 // without an estimate of either. The limit lets long ones finish one after another, instead of all at the end.
 func (s *Slot) getPriority() int64 {

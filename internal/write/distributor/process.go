@@ -1,6 +1,7 @@
 package distributor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,13 +103,14 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	if d.config.GetLifecycle != nil {
 		deletions = d.config.GetLifecycle(j.state.id).ListIrrevocableDeletions()
 	}
+	decodeCheckpoint := func() error { return cmp.Or(checkpoint(), d.checkDecodeTime(j.state.id, slot)) }
 	decoder := push.AcquireDecoder()
 	defer decoder.Release()
 	batch, err := decoder.DecodeAttempt(&j.request, push.Limits{
 		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes,
 		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
-		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: checkpoint,
-		IsDeleted: logql.NewDeletionMatcher(deletions, checkpoint),
+		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: decodeCheckpoint,
+		IsDeleted: logql.NewDeletionMatcher(deletions, decodeCheckpoint),
 	}, sizeLimit, j.firstArrival)
 	if err != nil || batch.EntryCount == 0 {
 		return encodedPush{rejection: batch.Rejection}, err
@@ -142,6 +144,18 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		recordBytes += int64(cap(records[index].Payload))
 	}
 	return encodedPush{records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation}, nil
+}
+
+// maxContendedDecodeTime is several times the CPU time for decoding the largest ordinary push.
+const maxContendedDecodeTime = 3 * time.Second
+
+// checkDecodeTime fails if the decoding in slot has exceeded maxContendedDecodeTime, and another tenant waits for its memory.
+func (d *Distributor) checkDecodeTime(tenant string, slot *sched.Slot) error {
+	if slot.GetComputeTime() > maxContendedDecodeTime && d.config.Memory.IsDelayingOtherPushes(tenant) {
+		return newUnavailableError(fmt.Errorf("decoding the push took over %s while other tenants waited for its memory; send smaller pushes",
+			maxContendedDecodeTime))
+	}
+	return nil
 }
 
 // exemptFromExpiries keeps the expiries under an earlier retention from hiding runs. It must follow the read of the push's limits,
