@@ -106,6 +106,7 @@ func TestTaskIsNotPreemptedWithoutNeed(t *testing.T) {
 		},
 		"the task has got its regular class": func(t *testing.T, manager *Manager, held *Reservation) {
 			held.Release()
+			synctest.Wait()
 			repeatTasks(t, manager, testTask{class: Scan, size: manager.GetMaxBytes(Scan), duration: time.Minute}, 3)
 		},
 	} {

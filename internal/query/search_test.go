@@ -172,6 +172,7 @@ func TestFlushDuringASearchRepeatsOnlyItsOwnRecords(t *testing.T) {
 func (n *testNode) exhaustScanMemory() {
 	for tenant := range 30 {
 		memorytest.ExhaustClass(n.config.Memory, memory.Scan, fmt.Sprint(tenant))
+		memorytest.ExhaustClass(n.config.Memory, memory.PreemptibleScan, fmt.Sprint(tenant))
 	}
 }
 
