@@ -2,7 +2,9 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +18,9 @@ import (
 
 const erasurePollInterval = 50 * time.Millisecond
 
-// runOnWriter runs task between two commits.
+var errOlderSegment = errors.New("the WAL still has an older segment, which may be damaged")
+
+// runOnWriter runs task after the commit of the queued entries, and before the next commit.
 func (l *Log) runOnWriter(ctx context.Context, task func() error) error {
 	result := make(chan error, 1)
 	select {
@@ -29,26 +33,34 @@ func (l *Log) runOnWriter(ctx context.Context, task func() error) error {
 	}
 }
 
-// Erase returns when no file has an entry that was durable at the call. It calls release, which must lead to the release of
-// those entries.
+// WaitForCommit returns when the callbacks of all entries that were queued at the call have run.
+func (l *Log) WaitForCommit(ctx context.Context) error {
+	return l.runOnWriter(ctx, func() error { return nil })
+}
+
+// Erase returns when no file has an entry that was durable or queued at the call. It calls release, which must lead to the release
+// of those entries.
 func (l *Log) Erase(ctx context.Context, release func(context.Context) error) error {
-	if err := l.runOnWriter(ctx, l.startErasure); err != nil {
+	var firstKeptName string
+	if err := l.runOnWriter(ctx, func() error {
+		firstKeptName = formatFileName(l.position, "")
+		return l.startErasure()
+	}); err != nil {
 		return err
 	}
-	err := release(ctx)
-	for isErased := false; err == nil && !isErased; {
-		if !wait.Sleep(ctx, erasurePollInterval) {
-			return fmt.Errorf("the WAL in %s still has an older segment, which may be damaged: %w", l.config.Directory, context.Cause(ctx))
-		}
-		err = l.runOnWriter(ctx, func() (err error) {
-			if err := l.truncateErasedFiles(); err != nil {
-				return err
-			}
-			isErased, err = l.isErasureComplete()
-			return err
-		})
+	if err := release(ctx); err != nil {
+		return err
 	}
-	return err
+	isTruncated := map[string]bool{}
+	for {
+		err := l.runOnWriter(ctx, func() error { return l.eraseOlderFiles(firstKeptName, isTruncated) })
+		if !errors.Is(err, errOlderSegment) {
+			return err
+		}
+		if !wait.Sleep(ctx, erasurePollInterval) {
+			return errors.Join(err, context.Cause(ctx))
+		}
+	}
 }
 
 func (l *Log) startErasure() error {
@@ -60,24 +72,29 @@ func (l *Log) startErasure() error {
 // isErased reports whether the free file must not be reused. The names of files sort by number.
 func (l *Log) isErased(file freeFile) bool { return file.path < l.getPath(l.writer.erasedPosition, "") }
 
-func (l *Log) truncateErasedFiles() error {
+// eraseOlderFiles truncates the free files before firstKeptName that are not in isTruncated, and adds them to it. It returns
+// errOlderSegment if a segment remains. It lists the directory, because l.freeFiles omits a file after a failed operation.
+func (l *Log) eraseOlderFiles(firstKeptName string, isTruncated map[string]bool) error {
+	names, err := l.config.FS.ListDirectory(l.config.Directory)
+	if err != nil {
+		return err
+	}
 	files := slices.Clone(l.freeFiles)
 	defer l.setFreeFiles(files)
-	for index, file := range files {
-		if file.length > 0 && l.isErased(file) {
-			if err := l.truncateFreeFile(file.path); err != nil {
+	for _, name := range names {
+		switch path := filepath.Join(l.config.Directory, name); {
+		case name >= firstKeptName:
+		case strings.HasSuffix(name, segmentSuffix):
+			err = errors.Join(fmt.Errorf("%w: %s", errOlderSegment, path), l.writer.renameError)
+		case strings.HasSuffix(name, freeSuffix) && !isTruncated[name]:
+			if err := l.truncateFreeFile(path); err != nil {
 				return err
 			}
-			files[index].length = 0
+			isTruncated[name] = true
+			if index := slices.IndexFunc(files, func(file freeFile) bool { return file.path == path }); index >= 0 {
+				files[index].length = 0
+			}
 		}
 	}
-	return nil
-}
-
-// isErasureComplete lists the directory, because a released segment keeps its name if the rename fails.
-func (l *Log) isErasureComplete() (bool, error) {
-	names, err := l.config.FS.ListDirectory(l.config.Directory)
-	return !slices.ContainsFunc(names, func(name string) bool {
-		return strings.HasSuffix(name, segmentSuffix) && name < formatFileName(l.writer.erasedPosition, "")
-	}), err
+	return err
 }

@@ -7,8 +7,19 @@ import (
 	"maps"
 	"testing"
 
+	"ringlog/internal/vfs"
 	"ringlog/internal/vfs/vfstest"
 )
+
+func checkSecretErased(t *testing.T, fs vfs.FS) {
+	t.Helper()
+	names, _ := fs.ListDirectory("wal")
+	for _, name := range names {
+		if content, _ := fs.ReadFile("wal/" + name); bytes.Contains(content, []byte("secret")) {
+			t.Errorf("%s has an erased entry", name)
+		}
+	}
+}
 
 func TestEraseRemovesEntriesFromReusedFiles(t *testing.T) {
 	fs := vfstest.NewMemory()
@@ -35,12 +46,7 @@ func TestEraseRemovesEntriesFromReusedFiles(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	names, _ := fs.ListDirectory("wal")
-	for _, name := range names {
-		if content, _ := fs.ReadFile("wal/" + name); bytes.Contains(content, []byte("secret")) {
-			t.Errorf("%s has an erased entry", name)
-		}
-	}
+	checkSecretErased(t, fs)
 	closeLog(t, log)
 	log, locations, isIntact := openLog(t, fs)
 	defer closeLog(t, log)

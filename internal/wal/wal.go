@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -66,11 +67,11 @@ type Log struct {
 	// commitTimer wakes that goroutine at pending.deadline.
 	commitTimer *time.Timer
 	stopped     chan struct{}
-	// writerTasks has that goroutine run a function between two commits.
+	// writerTasks has that goroutine run a function after the commit of the queued entries.
 	writerTasks chan func()
 
-	// mutex guards the fields up to isClosed. Only the writer goroutine changes position, totalBytes and freeFiles, so it reads
-	// them without the lock.
+	// mutex guards the fields up to isClosed. Only the writer goroutine changes position, totalBytes, releasedSegments and
+	// freeFiles, so it reads them without the lock.
 	mutex   sync.Mutex
 	pending batch
 	// nextUrgentCommitTime is Config.CommitInterval after the last commit of several urgent entries.
@@ -79,6 +80,8 @@ type Log struct {
 	// position is 1 plus the number of entries that were ever made durable.
 	position                uint64
 	totalBytes, commitCount int64
+	// releasedSegments holds those that are no longer in segments, but whose files are not renamed yet.
+	releasedSegments []*segment
 	// freeFiles holds the released segments, oldest first.
 	freeFiles []freeFile
 	isClosed  bool
@@ -156,6 +159,9 @@ func (l *Log) GetStats() Stats {
 	for number := range l.segments {
 		stats.OldestPosition = min(stats.OldestPosition, number)
 	}
+	for _, released := range l.releasedSegments {
+		stats.OldestPosition = min(stats.OldestPosition, released.number)
+	}
 	for _, file := range l.freeFiles {
 		stats.ReusableBytes += int64(file.length)
 	}
@@ -183,7 +189,7 @@ func (l *Log) closeFiles() error {
 	if l.writer.positionFile != nil {
 		err = l.writer.positionFile.Close()
 	}
-	for _, open := range l.segments {
+	for _, open := range slices.AppendSeq(slices.Clone(l.releasedSegments), maps.Values(l.segments)) {
 		err = errors.Join(err, open.file.Close())
 	}
 	return err

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"ringlog/internal/vfs"
@@ -30,6 +31,8 @@ type writer struct {
 	positionFile vfs.File
 	// erasedPosition is the position at the last erasure. No file of an earlier segment is reused.
 	erasedPosition uint64
+	// renameError is the failure of the last attempt to rename the segments in Log.releasedSegments, or nil.
+	renameError error
 }
 
 // freeFile is a released segment that is kept for reuse. It has at least length bytes.
@@ -50,11 +53,11 @@ func (l *Log) runWriter() {
 	defer close(l.stopped)
 	var current batch
 	for {
+		task := func() {}
 		select {
 		case <-l.writerSignal:
 		case <-l.commitTimer.C:
-		case task := <-l.writerTasks:
-			task()
+		case task = <-l.writerTasks:
 		}
 		isClosed := l.swapPending(&current)
 
@@ -62,6 +65,7 @@ func (l *Log) runWriter() {
 		if len(current.callbacks) > 0 {
 			l.commit(current)
 		}
+		task()
 		if isClosed {
 			return
 		}
@@ -194,30 +198,43 @@ func (l *Log) createSegmentFile(path string) (vfs.File, error) {
 	return file, nil
 }
 
+// removeReleasedSegments records each release by a rename, which also works on a full disk. The next call repeats one that fails.
 func (l *Log) removeReleasedSegments() {
 	l.mutex.Lock()
-	var released []*segment
 	for number, candidate := range l.segments {
 		if candidate.isSealed && candidate.liveCount == 0 {
-			released = append(released, candidate)
+			l.releasedSegments = append(l.releasedSegments, candidate)
 			delete(l.segments, number)
 			l.totalBytes -= int64(candidate.length)
 		}
 	}
 	l.mutex.Unlock()
-	for _, unused := range released {
-		if err := errors.Join(unused.file.Close(), l.removeSegmentFiles(unused.number, unused.length)); err != nil {
+	var remaining []*segment
+	var renameError error
+	for _, unused := range l.releasedSegments {
+		err := l.config.FS.Rename(l.getPath(unused.number, segmentSuffix), l.getPath(unused.number, freeSuffix))
+		if err == nil {
+			err = l.addFreeFile(unused.number, unused.length)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			remaining, renameError = append(remaining, unused), err
+			continue
+		}
+		if err := errors.Join(err, unused.file.Close()); err != nil {
 			l.config.Logger.Warn("cannot remove a released WAL segment", "segment", unused.number, "error", err)
 		}
 	}
+	if renameError != nil && l.writer.renameError == nil {
+		l.config.Logger.Warn("the rename of a released WAL segment failed and will be repeated", "error", renameError)
+	}
+	l.writer.renameError = renameError
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.releasedSegments = remaining
 }
 
-// removeSegmentFiles records the release by a rename, which also works on a full disk.
-func (l *Log) removeSegmentFiles(number uint64, length uint32) error {
+// addFreeFile follows the rename of the released segment number.
+func (l *Log) addFreeFile(number uint64, length uint32) error {
 	free := freeFile{path: l.getPath(number, freeSuffix), length: length, isInInventory: true}
-	if err := l.config.FS.Rename(l.getPath(number, segmentSuffix), free.path); err != nil {
-		return err
-	}
 	var err error
 	if len(l.freeFiles) >= maxFreeFiles {
 		free.length = 0

@@ -13,9 +13,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,6 +56,8 @@ type Range struct {
 type Cache struct {
 	config Config
 	disk   disk
+	// hasUnlistedFiles is set after a failed deletion, which the next trim repeats.
+	hasUnlistedFiles atomic.Bool
 
 	mutex sync.Mutex
 	files map[string]*cachedFile
@@ -61,8 +65,6 @@ type Cache struct {
 	recency                  list.List
 	usedBytes, capacityBytes int64
 	rangeCount               int
-	// undeleted holds the files that are not listed, and that a stalled disk could not delete.
-	undeleted []*cachedFile
 	// opened holds the files that have a reader, the oldest first.
 	opened []*cachedFile
 }
@@ -234,11 +236,13 @@ func (c *Cache) trim() {
 		// Another program may have deleted the directory. Its parent is not the cache's to create.
 		_ = os.Mkdir(c.config.Directory, 0o700)
 	}
+	if c.hasUnlistedFiles.Swap(false) {
+		_ = c.deleteUnlistedFiles() // After a failure, it sets hasUnlistedFiles again.
+	}
 	var evicted []*cachedFile
 	defer func() { c.deleteFiles(evicted) }()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	evicted, c.undeleted = c.undeleted, nil
 	for len(c.opened) > 0 {
 		c.closeReader(c.opened[0])
 	}
@@ -256,22 +260,33 @@ func (c *Cache) trim() {
 	evicted = append(evicted, c.evictExcess()...)
 }
 
-// deleteFiles leaves files to the next trim while the disk is stalled.
 func (c *Cache) deleteFiles(files []*cachedFile) {
 	if len(files) == 0 {
 		return
 	}
-	err := c.disk.runOperation(func(*operation) error {
-		for _, deleted := range files {
-			_ = os.Remove(deleted.path) // The next Open deletes what remains.
-		}
-		return nil
-	})
-	if errors.Is(err, errBusy) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.undeleted = append(c.undeleted, files...)
+	paths := make([]string, len(files))
+	for index, deleted := range files {
+		paths[index] = deleted.path
 	}
+	_ = c.runDeletion(func() error { return removeFiles(paths) }) // The next trim repeats it after a failure.
+}
+
+func (c *Cache) runDeletion(deletion func() error) error {
+	err := c.disk.runOperation(func(*operation) error { return deletion() })
+	if err != nil {
+		c.hasUnlistedFiles.Store(true)
+	}
+	return err
+}
+
+// removeFiles continues after an error, and returns the last one.
+func removeFiles(paths []string) (lastError error) {
+	for _, path := range paths {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			lastError = err
+		}
+	}
+	return lastError
 }
 
 // The remaining methods require c.mutex.

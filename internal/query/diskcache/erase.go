@@ -4,37 +4,46 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
 )
 
-// EraseObjects is Remove for each key that isSelected, but returns nil only if their files are deleted.
+// EraseObjects is Remove for each key that isSelected, but returns nil only if their files, and those of all evicted objects, are deleted.
 func (c *Cache) EraseObjects(isSelected func(key string) bool) error {
 	if c == nil {
 		return nil
 	}
 	c.mutex.Lock()
-	erased := c.undeleted
-	c.undeleted = nil
 	for key, cached := range c.files {
 		if isSelected(key) {
 			c.unlistFile(cached)
-			erased = append(erased, cached)
 		}
 	}
 	c.mutex.Unlock()
-	err := c.disk.runOperation(func(*operation) error {
-		for _, cached := range erased {
-			if err := os.Remove(cached.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
-		return nil
-	})
-	if err == nil {
-		return nil
+	if err := c.deleteUnlistedFiles(); err != nil {
+		return fmt.Errorf("erase the disk cache: %w", err)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.undeleted = append(c.undeleted, erased...)
-	return fmt.Errorf("erase the disk cache: %w", err)
+	return nil
+}
+
+// deleteUnlistedFiles may also delete the new file of a running Write, whose next read is then a miss.
+func (c *Cache) deleteUnlistedFiles() error {
+	return c.runDeletion(func() error {
+		entries, err := os.ReadDir(c.config.Directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		unlisted := map[string]bool{}
+		for _, entry := range entries {
+			unlisted[filepath.Join(c.config.Directory, entry.Name())] = true
+		}
+		c.mutex.Lock()
+		for _, cached := range c.files {
+			delete(unlisted, cached.path)
+		}
+		c.mutex.Unlock()
+		return removeFiles(slices.Collect(maps.Keys(unlisted)))
+	})
 }
