@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,9 +40,18 @@ func TestLateUploadOfDeletedLinesIsHiddenAndSwept(t *testing.T) {
 
 	requireNoError(t, store.Delete(t.Context(), catalog.ManifestKey("acme")))
 	cluster.runAdmin(t, "rebuild", catalog.ManifestKey("acme"), "--confirm").requireExit(0)
+	var cacheFiles []string
+	waitUntil(t, "a search has cached the late object", func() bool {
+		requireEqual(t, []string{"kept"}, client.queryLines(`{app="shop"} |~ "."`))
+		cacheFiles = cluster.listCacheFiles(t)
+		return len(cacheFiles) > 0
+	})
 	for range 2 {
 		requireEqual(t, []string{"kept"}, client.queryLines(`{app="shop"}`))
 		cluster.compact(t, 0)
 	}
 	requireEqual(t, nil, cluster.findStoredText(t, secretText))
+	waitUntil(t, "the disk caches are erased", func() bool {
+		return !slices.ContainsFunc(cluster.listCacheFiles(t), func(path string) bool { return slices.Contains(cacheFiles, path) })
+	})
 }

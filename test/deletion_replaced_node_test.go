@@ -42,9 +42,6 @@ func TestReplacedNodeErasesItsWALWhenItReturns(t *testing.T) {
 	restartProcesses(t, replaced)
 	waitUntil(t, "the node has erased its WAL", func() bool { return !hasTextInWAL(t, replaced, secretText) })
 	// The node may have flushed its old records first.
-	waitUntil(t, "a sweep has removed the text", func() bool {
-		client.send(http.MethodPost, "/admin/compact?deletion_delay=0s", nil)
-		return cluster.findStoredText(t, secretText) == nil
-	})
+	waitUntil(t, "the text is removed without a command", func() bool { return cluster.findStoredText(t, secretText) == nil })
 	requireEqual(t, slices.Sorted(slices.Values(keptLines)), slices.Sorted(slices.Values(client.queryLines(`{app="shop"}`))))
 }

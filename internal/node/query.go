@@ -1,7 +1,6 @@
 package node
 
 import (
-	"path/filepath"
 	"time"
 
 	"ringlog/internal/catalog"
@@ -33,7 +32,7 @@ func (s *services) cacheObject(key string, data []byte) {
 // openDiskCache returns nil if the data directory is not writable, which a node without the ingester role does not require.
 func (n *node) openDiskCache() *diskcache.Cache {
 	cache, err := diskcache.Open(diskcache.Config{
-		Directory: filepath.Join(n.config.DataDirectory, "object-cache"), GetFreeBytes: vfs.GetFreeBytes, Registerer: n.registry,
+		Directory: n.getCacheDirectory(), GetFreeBytes: vfs.GetFreeBytes, Registerer: n.registry,
 	})
 	if err != nil {
 		n.config.Logger.Warn("cannot open the disk cache; searches read the bucket instead", "error", err)

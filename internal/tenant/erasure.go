@@ -16,7 +16,7 @@ const requestGracePeriod = 24 * time.Hour
 
 // Erasure is the requests that one pass removes.
 type Erasure struct {
-	// Version is that of the settings from which Tenants comes.
+	// Version is at least that of the settings from which Tenants comes.
 	Version uint64
 	// Tenants holds each tenant with a request that is irrevocable and not processed.
 	Tenants map[string]Lifecycle
@@ -54,18 +54,19 @@ func (t *transaction) editRequests(isSelected func(DeleteRequest) bool, edit fun
 	}
 }
 
-// CountDueRequests counts, as last read, the requests that are past their cancel period and not processed.
-func (r *Registry) CountDueRequests(now time.Time) (count int) {
-	isDue := newDueCondition(now)
+// ListProcessedDeletions returns the deletions of the processed requests.
+func (l Lifecycle) ListProcessedDeletions() model.Deletions {
+	return l.listDeletions(func(request DeleteRequest) bool { return request.IsProcessed })
+}
+
+// CountDueRequests counts by tenant, as last read, the requests that are past their cancel period and not processed.
+func (r *Registry) CountDueRequests(now time.Time) map[string]int {
+	isDue, counts := newDueCondition(now), map[string]int{}
 	isCounted := func(request DeleteRequest) bool { return request.isRunning() || isDue(request) }
-	for _, lifecycle := range r.content.Load().selectLifecycles(isCounted) {
-		for _, request := range lifecycle.DeleteRequests {
-			if isCounted(request) {
-				count++
-			}
-		}
+	for tenant, lifecycle := range r.content.Load().selectLifecycles(isCounted) {
+		counts[tenant] = len(lifecycle.listDeletions(isCounted))
 	}
-	return count
+	return counts
 }
 
 // StartErasure makes the requests irrevocable whose cancel period has ended at now, which the bucket has confirmed.

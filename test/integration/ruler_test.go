@@ -66,7 +66,7 @@ func sendUntilResponse(t *testing.T, method, url, body, expected string) (respon
 
 func parseTimeMember(t *testing.T, response, member string) time.Time {
 	t.Helper()
-	parsed, err := time.Parse(time.RFC3339, regexp.MustCompile(member+`":"([^"]+)`).FindStringSubmatch(response)[1])
+	parsed, err := time.Parse(time.RFC3339, regexp.MustCompile(member + `":"([^"]+)`).FindStringSubmatch(response)[1])
 	require.NoError(t, err)
 	return parsed
 }

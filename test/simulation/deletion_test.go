@@ -103,7 +103,7 @@ func TestT15PausedCompactionDoesNotRestoreAnEntry(t *testing.T) {
 func (f *faultInjector) startDeletions() (checkErased func()) {
 	job := purge.Job{Tenant: "a", IsForced: true}
 	erase := func(n *node, job purge.Job) error {
-		failures, level0Error := n.storage.EraseLevel0(context.Background(), map[string]model.Deletions{job.Tenant: job.Deletions})
+		failures, level0Error := n.storage.EraseLevel0(context.Background(), map[string]model.Deletions{job.Tenant: job.Deletions}, n.storage.PublishAndDeleteLevel0)
 		removedCount, err := n.storage.EraseTenant(context.Background(), job)
 		f.eventCounts[purgeEvent] += int(removedCount)
 		return errors.Join(append(slices.Collect(maps.Values(failures)), level0Error, err)...)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 // EraseObjects is Remove for each key that isSelected, but returns nil only if their files, and those of all evicted objects, are deleted.
@@ -46,4 +47,13 @@ func (c *Cache) deleteUnlistedFiles() error {
 		c.mutex.Unlock()
 		return removeFiles(slices.Collect(maps.Keys(unlisted)))
 	})
+}
+
+// RemoveDirectory deletes the files that remain in directory after Open has failed.
+func RemoveDirectory(directory string) error {
+	// On a read-only file system, the removal of a missing directory fails too.
+	if _, err := os.Lstat(directory); errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	}
+	return os.RemoveAll(directory)
 }

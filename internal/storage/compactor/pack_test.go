@@ -79,7 +79,7 @@ func TestOperationsFindThePacksOfAnOverlappingPacking(t *testing.T) {
 		},
 		"erasure": func(ctx context.Context, f *fixture) {
 			deletions := map[string]model.Deletions{"tenant-0": {{Query: `{pod=~".+"}`, TimeRange: model.AllTime}}}
-			failures, err := f.flusher.EraseLevel0(ctx, deletions)
+			failures, err := f.flusher.EraseLevel0(ctx, deletions, f.flusher.PublishAndDeleteLevel0)
 			if keys := f.listKeys("level0/"); err != nil || len(failures)+len(keys) > 0 {
 				f.t.Errorf("the erasure left %v, with the errors %v and %v; expected none", keys, failures, err)
 			}

@@ -41,19 +41,34 @@ func (c *Compactor) PurgeTenant(ctx context.Context, job purge.Job) (removedCoun
 	return removedCount, err
 }
 
-// EraseLevel0 returns an error for each tenant of which a level-0 object still may have a deleted entry. Such an object is shared,
-// so it is published and deleted instead of rewritten. That costs a commit for every tenant, but after the usual cancel period
-// no such object remains.
-func (c *Compactor) EraseLevel0(ctx context.Context, deletions map[string]model.Deletions) (failures map[string]error, err error) {
-	if failures, err = c.newPurger().CheckLevel0(ctx, deletions); err == nil && len(failures) == 0 {
-		return nil, nil
-	}
-	cause := c.PublishAllWithPacks(ctx)
+// CheckLevel0 is that of purge.Purger.
+func (c *Compactor) CheckLevel0(ctx context.Context, deletions map[string]model.Deletions) (failures map[string]error, err error) {
+	return c.newPurger().CheckLevel0(ctx, deletions)
+}
+
+// FindOverlappingLevel0 is that of purge.Purger.
+func (c *Compactor) FindOverlappingLevel0(ctx context.Context, deletions map[string]model.Deletions) (failures map[string]error, err error) {
+	return c.newPurger().FindOverlappingLevel0(ctx, deletions)
+}
+
+// PublishAndDeleteLevel0 removes all level-0 objects that it can publish. That costs a commit for every tenant.
+func (c *Compactor) PublishAndDeleteLevel0(ctx context.Context) error {
+	err := c.PublishAllWithPacks(ctx)
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, true)
 	}
-	cause = errors.Join(cause, c.DeletePublishedLevel0(ctx, 0))
-	failures, err = c.newPurger().CheckLevel0(ctx, deletions)
+	return errors.Join(err, c.DeletePublishedLevel0(ctx, 0))
+}
+
+// EraseLevel0 returns an error for each tenant of which a level-0 object still may have a deleted entry. Such an object is shared,
+// so it calls publish, which must run PublishAndDeleteLevel0, instead of rewriting it. After the usual cancel period none remains.
+func (c *Compactor) EraseLevel0(ctx context.Context, deletions map[string]model.Deletions, publish func(context.Context) error,
+) (failures map[string]error, err error) {
+	if failures, err = c.CheckLevel0(ctx, deletions); err == nil && len(failures) == 0 {
+		return nil, nil
+	}
+	cause := publish(ctx)
+	failures, err = c.CheckLevel0(ctx, deletions)
 	for tenant, failure := range failures {
 		failures[tenant] = errors.Join(failure, cause)
 	}

@@ -22,7 +22,8 @@ func TestShortListingsHideNoLevel0ObjectFromAnErasure(t *testing.T) {
 				requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{object}))
 			}
 			deletions := map[string]model.Deletions{damagedTenant: {{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}}
-			failures, err := f.newCompactorWithShortListings(directoryCount).EraseLevel0(t.Context(), deletions)
+			eraser := f.newCompactorWithShortListings(directoryCount)
+			failures, err := eraser.EraseLevel0(t.Context(), deletions, eraser.PublishAndDeleteLevel0)
 			if keys := f.listKeys("level0/"); err != nil || len(failures)+len(keys) > 0 {
 				t.Errorf("EraseLevel0 returned %v and %v, and left %v; expected no error and no object", failures, err, keys)
 			}

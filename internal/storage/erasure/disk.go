@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ const (
 	stepFlush
 	stepEraseRecords
 	stepEraseCache
+	// stepDrainPushes precedes stepFlush. A node that does not know it does nothing.
+	stepDrainPushes
 )
 
 type diskTask struct {
@@ -50,21 +53,32 @@ func (s *Service) RegisterMethods(server *transport.Server) {
 	})
 }
 
-// callAllNodes fails unless task succeeds on every node that is expected to run, or whose records a partition still needs.
-func (s *Service) callAllNodes(ctx context.Context, task diskTask) error {
-	if task.Step != stepCheck {
-		if err := s.config.Rings.Refresh(ctx); err != nil {
-			return err
-		}
+// listRequiredNodes returns every node of the bucket's ring that is expected to run, or whose records a partition still needs.
+func (s *Service) listRequiredNodes(ctx context.Context) ([]ring.Node, error) {
+	if err := s.config.Rings.Refresh(ctx); err != nil {
+		return nil, err
 	}
-	current := s.config.Rings.Current()
+	return selectRequiredNodes(s.config.Rings.Current())
+}
+
+// selectRequiredNodes returns both nodes and an error for a rebuilt ring, which does not name the absent nodes.
+func selectRequiredNodes(current *ring.Ring) ([]ring.Node, error) {
 	if current == nil {
-		return ring.ErrNoRing
+		return nil, ring.ErrNoRing
 	}
-	members := slices.DeleteFunc(slices.Clone(current.Nodes), func(member ring.Node) bool {
+	return slices.DeleteFunc(slices.Clone(current.Nodes), func(member ring.Node) bool {
 		return !member.IsServing() && (member.State != ring.StateDown || len(current.GetNodePartitions(member.ID)) == 0)
-	})
-	err := parallel.Runner{}.RunTasks(len(members), maxParallelNodes, func(index int) error {
+	}), current.CheckReadable()
+}
+
+// checkNodes fails unless every required node of this node's copy of the ring responds.
+func (s *Service) checkNodes(ctx context.Context) error {
+	members, err := selectRequiredNodes(s.config.Rings.Current())
+	return errors.Join(s.callNodes(ctx, members, diskTask{Step: stepCheck}), err)
+}
+
+func (s *Service) callNodes(ctx context.Context, members []ring.Node, task diskTask) error {
+	return parallel.Runner{}.RunTasks(len(members), maxParallelNodes, func(index int) error {
 		ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 		defer cancel()
 		peer := members[index].GetPeer()
@@ -74,42 +88,46 @@ func (s *Service) callAllNodes(ctx context.Context, task diskTask) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	// A rebuilt ring does not name the absent nodes.
-	return current.CheckReadable()
 }
 
 func (s *Service) runDiskTask(ctx context.Context, task diskTask) error {
-	switch {
-	case task.Step == stepFlush && s.config.FlushRecords != nil:
+	switch task.Step {
+	case stepDrainPushes:
+		return s.config.DrainPushes(ctx)
+	case stepFlush:
 		return s.config.FlushRecords(ctx)
-	case task.Step == stepEraseRecords && s.config.EraseRecords != nil:
+	case stepEraseRecords:
 		return s.config.EraseRecords(ctx)
-	case task.Step == stepEraseCache:
+	case stepEraseCache:
 		isSelected := func(key string) bool {
 			tenantID, isTenantObject := catalog.ParseKeyTenant(key)
 			_, isListed := slices.BinarySearch(task.Tenants, tenantID)
 			return isListed || !isTenantObject
 		}
-		if err := s.config.DiskCache.EraseObjects(isSelected); err != nil || task.Version == 0 {
+		if err := s.config.EraseCache(isSelected); err != nil {
 			return err
 		}
-		s.erasedVersion.Store(task.Version)
-		time.AfterFunc(cacheRepetitionDelay, func() { s.reportFailure(context.Background(), s.config.DiskCache.EraseObjects(isSelected)) })
+		// A process that has missed an earlier pass must still catch up.
+		if erased := s.erasedVersion.Load(); task.Version > erased && erased >= s.config.Settings.GetErasedVersion() {
+			s.erasedVersion.Store(task.Version)
+		}
+		time.AfterFunc(cacheRepetitionDelay, func() { s.reportFailure(context.Background(), s.config.EraseCache(isSelected)) })
 	}
 	return nil
 }
 
 // catchUpWithErasures erases the disk after a pass that has finished without this process, as while the node was replaced. A new
-// process cannot tell, so it does that once in any case.
+// process cannot tell, so it does that once in any case. It then looks for the deleted entries that the node may have uploaded.
 func (s *Service) catchUpWithErasures(ctx context.Context) {
+	startVersion := s.config.Settings.GetErasedVersion()
 	backoff := wait.Backoff{Min: pollInterval, Max: maxRetryDelay}
 	for wait.Sleep(ctx, backoff.Next()) {
 		var err error
 		if version := s.config.Settings.GetErasedVersion(); version > s.erasedVersion.Load() && s.config.Rings.Current() != nil {
-			err = s.eraseDisk(ctx, version)
+			if err = s.eraseDisk(ctx, version); err == nil && (version > startVersion || s.config.HasRecoveredRecords) {
+				// After a failure, the next sweep finds the entries once they are published.
+				s.reportFailure(ctx, s.findLateEntries(ctx))
+			}
 		}
 		if s.reportFailure(ctx, err); err == nil {
 			backoff.Reset()
@@ -120,9 +138,9 @@ func (s *Service) catchUpWithErasures(ctx context.Context) {
 func (s *Service) eraseDisk(ctx context.Context, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
-	err := s.config.DiskCache.EraseObjects(func(string) bool { return true })
+	err := s.config.EraseCache(func(string) bool { return true })
 	if err == nil {
-		err = s.runDiskTask(ctx, diskTask{Step: stepEraseRecords})
+		err = s.config.EraseRecords(ctx)
 	}
 	if err == nil {
 		s.erasedVersion.Store(version)

@@ -5,26 +5,24 @@
 // keeps no state but the flags of the requests. A request is processed when one pass has succeeded in every step for its tenant.
 //
 // Entries can arrive later: from a writer that was paused throughout, or the disk of a node that was replaced. The request
-// still hides those, and a periodic sweep removes them. A distributor rejects those that a client sends.
+// still hides those. A node that returns looks for them, and so does a periodic sweep; either then repeats the pass.
+// A distributor rejects those that a client sends.
 package erasure
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/clock"
 	"ringlog/internal/model"
-	"ringlog/internal/query/diskcache"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
@@ -35,7 +33,8 @@ import (
 const (
 	pollInterval = time.Second
 	// A pass flushes all nodes, and may publish the level-0 objects of all tenants. So that one tenant's requests cannot keep the
-	// cluster busy (I9), that costs minIdleTime plus idleFactor times its duration. Up to maxIdleCredit of that may precede it.
+	// cluster busy (I9), that costs minIdleTime plus idleFactor times the publication's duration.
+	// Up to maxIdleCredit of that may precede it.
 	minIdleTime   = time.Minute
 	idleFactor    = 10
 	maxIdleCredit = 30 * time.Minute
@@ -55,9 +54,14 @@ type Config struct {
 	Rings           ring.Provider
 	Client          *transport.Client
 	Clock           *clock.Clock
-	// FlushRecords and EraseRecords are those of ingester.Ingester. They are nil without that role.
+	// DrainPushes returns once the node's settings are current, and the pushes that have used earlier ones have ended.
+	DrainPushes func(context.Context) error
+	// FlushRecords and EraseRecords are FlushQueuedRecords and EraseRecords of ingester.Ingester, or equivalents without that role.
 	FlushRecords, EraseRecords func(context.Context) error
-	DiskCache                  *diskcache.Cache
+	// HasRecoveredRecords is that of ingester.Ingester.
+	HasRecoveredRecords bool
+	// EraseCache is diskcache.Cache.EraseObjects.
+	EraseCache func(isSelected func(key string) bool) error
 	// DeleteTenant calls module.Module.DeleteTenant of each module.
 	DeleteTenant func(ctx context.Context, tenantID string) error
 	// SweepInterval is the time between sweeps, and DeletionDelay that for which their replaced objects stay.
@@ -70,7 +74,16 @@ type Config struct {
 type Service struct {
 	config Config
 	// erasedVersion is the last tenant.Erasure.Version for which this process has erased its disk.
-	erasedVersion            atomic.Uint64
+	erasedVersion atomic.Uint64
+	// lateTenants holds the IDs of the tenants of which this node has found an entry that a processed request selects.
+	lateTenants sync.Map
+	// sweptTenants holds the IDs of the tenants for which this node has started a background sweep that has not ended.
+	sweptTenants            sync.Map
+	level0Slots, purgeSlots *semaphore.Weighted
+	// publications lets the tenants share the publication of the level-0 objects. publicationTime sums its durations until the
+	// scheduler takes them.
+	publications             wait.Coalescer
+	publicationTime          atomic.Int64
 	removedEntries, failures prometheus.Counter
 }
 
@@ -78,7 +91,7 @@ type Service struct {
 func New(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	s := &Service{
-		config: config,
+		config: config, level0Slots: semaphore.NewWeighted(maxParallelTenants), purgeSlots: semaphore.NewWeighted(maxParallelTenants),
 		removedEntries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_erasure_removed_entries_total", Help: "Entries that delete requests and stream retentions removed from the bucket.",
 		}),
@@ -88,23 +101,28 @@ func New(config Config) *Service {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ringlog_erasure_due_requests", Help: "Delete requests that are past their cancel period and not processed.",
-	}, func() float64 { return float64(s.countDueRequests()) })
+	}, func() (total float64) {
+		for _, count := range config.Settings.CountDueRequests(config.Clock.Now()) {
+			total += float64(count)
+		}
+		return total
+	})
 	return s
-}
-
-func (s *Service) countDueRequests() int {
-	return s.config.Settings.CountDueRequests(s.config.Clock.Now())
 }
 
 // Run processes requests and sweeps tenants until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	s.publications.Run = func() error {
+		defer func(startTime time.Time) { s.publicationTime.Add(int64(time.Since(startTime))) }(time.Now())
+		return s.config.Storage.PublishAndDeleteLevel0(ctx)
+	}
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { s.catchUpWithErasures(ctx) })
 	loops.Go(func() {
 		for wait.Sleep(ctx, s.config.SweepInterval) {
 			if len(s.config.Settings.ListSweptTenants()) > 0 && s.config.Storage.IsErasureOwner(ctx) {
-				s.reportFailure(ctx, s.sweepTenants(ctx, tenantTask{DeletionDelay: s.config.DeletionDelay}))
+				loops.Go(func() { s.sweepIdleTenants(ctx) })
 			}
 		}
 	})
@@ -116,41 +134,6 @@ func (s *Service) reportFailure(ctx context.Context, err error) {
 	if err != nil && ctx.Err() == nil {
 		s.failures.Inc()
 		s.config.Logger.Warn("deleted lines are hidden, but their removal is incomplete and will be repeated", "error", err)
-	}
-}
-
-// processRequests delays the repetition of a failed pass, unless a further request is due or a missing node has returned.
-func (s *Service) processRequests(ctx context.Context) {
-	backoff := wait.Backoff{Min: pollInterval, Max: maxRetryDelay}
-	var idleUntil, retryTime time.Time
-	var failedCount int
-	var awaitsNodes bool
-	for wait.Sleep(ctx, max(pollInterval, time.Until(idleUntil))) {
-		dueCount := s.countDueRequests()
-		if dueCount == 0 {
-			backoff.Reset()
-			failedCount = 0
-			continue
-		}
-		isDelayed := dueCount <= failedCount && time.Now().Before(retryTime)
-		if isDelayed && !awaitsNodes || !s.config.Storage.IsErasureOwner(ctx) {
-			continue
-		}
-		nodeError := s.callAllNodes(ctx, diskTask{Step: stepCheck})
-		if awaitsNodes = nodeError != nil; isDelayed && awaitsNodes {
-			continue
-		}
-		started, err := s.startErasure(ctx)
-		if len(started.Tenants) > 0 {
-			var sharedDuration time.Duration
-			sharedDuration, err = s.runPass(ctx, started, nodeError)
-			idleTime := max(time.Until(idleUntil), -maxIdleCredit) + minIdleTime + idleFactor*sharedDuration
-			idleUntil = time.Now().Add(min(idleTime, s.config.SweepInterval))
-		}
-		s.reportFailure(ctx, err)
-		if failedCount = 0; err != nil {
-			failedCount, retryTime = min(dueCount, s.countDueRequests()), time.Now().Add(backoff.Next())
-		}
 	}
 }
 
@@ -169,41 +152,4 @@ func (s *Service) startErasure(ctx context.Context) (tenant.Erasure, error) {
 		return tenant.Erasure{}, err
 	}
 	return started, nil
-}
-
-// runPass also returns the duration of the steps that affect all tenants. With a nodeError, which says that a node is missing, it
-// erases all that it can reach, but finishes no request.
-func (s *Service) runPass(ctx context.Context, started tenant.Erasure, nodeError error) (sharedDuration time.Duration, _ error) {
-	deletions := map[string]model.Deletions{}
-	for tenantID, lifecycle := range started.Tenants {
-		deletions[tenantID] = lifecycle.ListIrrevocableDeletions()
-	}
-	// Until all nodes have flushed, a repair can copy an old record to a WAL that is already erased.
-	nodeError = errors.Join(nodeError, s.callAllNodes(ctx, diskTask{Step: stepFlush}), s.callAllNodes(ctx, diskTask{Step: stepEraseRecords}))
-	startTime := time.Now()
-	failures, err := s.config.Storage.EraseLevel0(ctx, deletions)
-	sharedDuration = time.Since(startTime)
-
-	tenantIDs := slices.Sorted(maps.Keys(deletions))
-	finished := tenant.Erasure{Version: started.Version, Tenants: map[string]tenant.Lifecycle{}}
-	var mutex sync.Mutex
-	tenantError := s.visitTenants(tenantIDs, func(tenantID string) error {
-		if err := errors.Join(failures[tenantID], s.callOwner(ctx, tenantTask{Tenant: tenantID, IsErasure: true})); err != nil {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		finished.Tenants[tenantID] = started.Tenants[tenantID]
-		return nil
-	})
-	lastStep := diskTask{Step: stepEraseCache, Tenants: tenantIDs}
-	if nodeError == nil {
-		lastStep.Version = started.Version
-	}
-	if err = errors.Join(err, nodeError, s.callAllNodes(ctx, lastStep)); err == nil && len(finished.Tenants) > 0 {
-		if err = s.config.Settings.FinishErasure(ctx, finished); err == nil {
-			s.config.Logger.Info("processed delete requests", "tenants", slices.Sorted(maps.Keys(finished.Tenants)))
-		}
-	}
-	return sharedDuration, errors.Join(err, tenantError)
 }

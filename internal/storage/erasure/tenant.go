@@ -3,8 +3,11 @@ package erasure
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/parallel"
 	"ringlog/internal/storage/layout"
 	"ringlog/internal/storage/purge"
@@ -23,19 +26,45 @@ type tenantTask struct {
 
 // SweepAll removes all published entries that a stream retention has expired, or that a processed request selects.
 func (s *Service) SweepAll(ctx context.Context, deletionDelay time.Duration) error {
-	return s.sweepTenants(ctx, tenantTask{IsForced: true, DeletionDelay: deletionDelay})
+	return s.sweepTenants(ctx, s.config.Settings.ListSweptTenants(), tenantTask{IsForced: true, DeletionDelay: deletionDelay}, func(string) {})
 }
 
-func (s *Service) sweepTenants(ctx context.Context, template tenantTask) error {
-	return s.visitTenants(s.config.Settings.ListSweptTenants(), func(tenantID string) error {
+// sweepIdleTenants omits the tenants whose previous sweep has not ended, so that a slow one delays no other.
+func (s *Service) sweepIdleTenants(ctx context.Context) {
+	tenantIDs := slices.DeleteFunc(s.config.Settings.ListSweptTenants(), func(tenantID string) bool {
+		_, isRunning := s.sweptTenants.LoadOrStore(tenantID, nil)
+		return isRunning
+	})
+	s.reportFailure(ctx, s.sweepTenants(ctx, tenantIDs, tenantTask{DeletionDelay: s.config.DeletionDelay},
+		func(tenantID string) { s.sweptTenants.Delete(tenantID) }))
+}
+
+func (s *Service) sweepTenants(ctx context.Context, tenantIDs []string, template tenantTask, finishTenant func(tenantID string)) error {
+	return parallel.Runner{}.RunTasks(len(tenantIDs), maxParallelTenants, func(index int) error {
 		task := template
-		task.Tenant = tenantID
+		task.Tenant = tenantIDs[index]
+		defer finishTenant(task.Tenant)
 		return s.callOwner(ctx, task)
 	})
 }
 
-func (*Service) visitTenants(tenantIDs []string, visit func(tenantID string) error) error {
-	return parallel.Runner{}.RunTasks(len(tenantIDs), maxParallelTenants, func(index int) error { return visit(tenantIDs[index]) })
+// findLateEntries looks for entries of processed requests in the level-0 objects, and then in the tenants' objects, to which they move.
+func (s *Service) findLateEntries(ctx context.Context) error {
+	deletions := map[string]model.Deletions{}
+	for _, tenantID := range s.config.Settings.ListSweptTenants() {
+		if processed := s.config.Settings.GetLifecycle(tenantID).ListProcessedDeletions(); len(processed) > 0 {
+			deletions[tenantID] = processed
+		}
+	}
+	if len(deletions) == 0 {
+		return nil
+	}
+	failures, err := s.config.Storage.CheckLevel0(ctx, deletions)
+	for tenantID := range failures {
+		s.lateTenants.Store(tenantID, nil)
+		delete(deletions, tenantID)
+	}
+	return errors.Join(err, s.sweepTenants(ctx, slices.Sorted(maps.Keys(deletions)), tenantTask{DeletionDelay: s.config.DeletionDelay}, func(string) {}))
 }
 
 // callOwner runs task on the node that also compacts the tenant, so that the two do not conflict. If that fails, this node repeats it.
@@ -90,6 +119,9 @@ func (s *Service) sweepTenant(ctx context.Context, task tenantTask) (removedCoun
 	if job.Deletions, job.CheckPrecondition, err = s.config.Settings.ReadRemovableDeletions(ctx, task.Tenant, now); err != nil {
 		return 0, err
 	}
+	// A late entry has passed a WAL and a level-0 object, and any node may have cached it.
+	job.ProcessedDeletions = s.config.Settings.GetLifecycle(task.Tenant).ListProcessedDeletions()
+	job.ReportLateEntry = func() { s.lateTenants.Store(task.Tenant, nil) }
 	removedCount, err = s.config.Storage.PurgeTenant(ctx, job)
 	// An upload that was in progress during the pass may have ended since.
 	if s.config.Settings.GetLifecycle(task.Tenant).State == tenant.StateDeleted {

@@ -24,12 +24,32 @@ func (p *Purger) CheckLevel0(ctx context.Context, deletionsByTenant map[string]m
 			return nil, err
 		}
 	}
+	return p.checkAllSections(ctx, func(info catalog.Level0Info, section model.Section) error {
+		return p.checkSection(ctx, info, section, exclusions[section.Tenant])
+	})
+}
+
+// FindOverlappingLevel0 returns an error for each tenant for which CheckLevel0 could. It reads only footers and evaluates no query, so
+// its duration does not depend on deletionsByTenant.
+func (p *Purger) FindOverlappingLevel0(ctx context.Context, deletionsByTenant map[string]model.Deletions) (failures map[string]error, err error) {
+	return p.checkAllSections(ctx, func(info catalog.Level0Info, section model.Section) error {
+		if slices.ContainsFunc(deletionsByTenant[section.Tenant], func(deletion model.Deletion) bool {
+			return deletion.TimeRange.Overlaps(section.TimeRange)
+		}) {
+			return fmt.Errorf("object %s may have deleted lines of tenant %q", info.Key, section.Tenant)
+		}
+		return nil
+	})
+}
+
+// checkAllSections returns, by tenant, an error of check for a section of a level-0 object.
+func (p *Purger) checkAllSections(ctx context.Context, check func(catalog.Level0Info, model.Section) error) (failures map[string]error, err error) {
 	failures = map[string]error{}
 	var mutex sync.Mutex
 	checkObject := func(info catalog.Level0Info) error {
 		sections, err := merge.RecoverFooter(ctx, p.Store.Bucket(), info.Key, info.Size)
 		for _, section := range sections {
-			if err := p.checkSection(ctx, info, section, exclusions[section.Tenant]); err != nil {
+			if err := check(info, section); err != nil {
 				mutex.Lock()
 				failures[section.Tenant] = err
 				mutex.Unlock()

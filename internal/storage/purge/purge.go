@@ -45,14 +45,18 @@ type Job struct {
 	// IsForced also selects the objects of whose time range a retention covers only a part. Each pass would rewrite those.
 	IsForced      bool
 	DeletionDelay time.Duration
+	// ReportLateEntry is called, perhaps concurrently, for each object with an entry that ProcessedDeletions selects. That is a subset
+	// of Deletions, and may be empty.
+	ProcessedDeletions model.Deletions
+	ReportLateEntry    func()
 }
 
 // tenantPurge is the state of a Job.
 type tenantPurge struct {
 	*Purger
 	Job
-	exclusions   block.Exclusions
-	removedCount int64
+	exclusions, processedExclusions block.Exclusions
+	removedCount                    int64
 	// damage holds the errors of the objects in isDamaged, which stop no other object.
 	damage    parallel.ErrorSummary
 	isDamaged map[catalog.ObjectID]bool
@@ -63,6 +67,9 @@ type tenantPurge struct {
 func (p *Purger) PurgeTenant(ctx context.Context, job Job) (removedCount int64, err error) {
 	pass := tenantPurge{Purger: p, Job: job, isDamaged: map[catalog.ObjectID]bool{}}
 	pass.exclusions, err = logql.CompileDeletions(job.Deletions)
+	if err == nil {
+		pass.processedExclusions, err = logql.CompileDeletions(job.ProcessedDeletions)
+	}
 	for hasMore := true; hasMore && err == nil; {
 		err = p.Store.RetryRefusedCommits(ctx, func() (err error) {
 			hasMore, err = pass.purgeListedObjects(ctx)
@@ -128,6 +135,9 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 	if err := p.Store.Environment().RunUntilError(ctx, len(objects), maxParallelObjects, func(ctx context.Context, index int) error {
 		outcome := &outcomes[index]
 		outcome.remaining, outcome.excludedCount, outcome.err = p.Merger.RemoveExcludedEntries(ctx, transaction, objects[index], p.exclusions)
+		if outcome.excludedCount > 0 {
+			p.checkLateEntries(ctx, objects[index])
+		}
 		return ctx.Err()
 	}); err != nil {
 		return err
@@ -160,6 +170,17 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 	}
 	obsoleteKeys, err := p.Store.RecordPurge(ctx, p.Tenant, unchanged)
 	return cmp.Or(err, p.Collector.DeleteAfter(ctx, obsoleteKeys, p.DeletionDelay), conflict)
+}
+
+// checkLateEntries also reports an object that it cannot read.
+func (p *tenantPurge) checkLateEntries(ctx context.Context, object catalog.Object) {
+	if !p.processedExclusions.Overlaps(object.Section.TimeRange) {
+		return
+	}
+	stored := merge.Section{Key: object.Key(), Summary: object.Section, IsDense: object.IsDense}
+	if count, err := p.Merger.CountExcludedEntries(ctx, stored, p.processedExclusions); count > 0 || err != nil {
+		p.ReportLateEntry()
+	}
 }
 
 func (p *tenantPurge) setDigests(objects []catalog.Object) {

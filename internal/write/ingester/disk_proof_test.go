@@ -235,7 +235,7 @@ func TestStartThatEndsAfterItsRegistrationKeepsTheProofOfAnIntactDisk(t *testing
 					if scenario == "damaged" {
 						c.check(os.Truncate(filepath.Join(disk.getWALDirectory(), "0000000000000001.segment"), 0))
 					}
-					log, _, err := wal.Open(c.nodes[0].ingester.getWALConfig(disk), func([]byte, wal.Location) error { return nil })
+					log, _, err := wal.Open(newWALConfig(disk, c.nodes[0].ingester.config.Logger), func([]byte, wal.Location) error { return nil })
 					c.check(err)
 					c.check(errors.Join(log.Close(), disk.Close()))
 				}

@@ -21,10 +21,11 @@ type Ingester struct {
 	incarnation model.Incarnation
 	log         *wal.Log
 	// startPosition is the WAL position at the start.
-	startPosition uint64
-	capacity      *capacity
-	metrics       metrics
-	quorumServer  quorum.Server
+	startPosition       uint64
+	hasRecoveredRecords bool
+	capacity            *capacity
+	metrics             metrics
+	quorumServer        quorum.Server
 
 	// background is the context of tasks, the goroutines that perform the replicas' I/O. stop cancels it.
 	background context.Context

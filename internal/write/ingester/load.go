@@ -2,6 +2,7 @@ package ingester
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,10 +35,10 @@ func (i *Ingester) getStored(partition model.PartitionID) *storedReplica {
 	return i.stored[partition]
 }
 
-func (i *Ingester) getWALConfig(disk *Disk) wal.Config {
+func newWALConfig(disk *Disk, logger *slog.Logger) wal.Config {
 	return wal.Config{
 		FS: vfs.OS{}, Directory: disk.getWALDirectory(), SegmentBytes: segmentBytes, MaxSegmentBytes: maxSegmentBytes,
-		CommitInterval: i.config.CommitInterval, RequiresInventory: disk.hasInventories(), ReportDamage: disk.discardProof, Logger: i.config.Logger,
+		RequiresInventory: disk.hasInventories(), ReportDamage: disk.discardProof, Logger: logger,
 	}
 }
 
@@ -63,7 +64,9 @@ func (i *Ingester) loadDisk() error {
 		return err
 	}
 	var isWALIntact bool
-	i.log, isWALIntact, err = wal.Open(i.getWALConfig(disk), func(key []byte, location wal.Location) error {
+	walConfig := newWALConfig(disk, i.config.Logger)
+	walConfig.CommitInterval = i.config.CommitInterval
+	i.log, isWALIntact, err = wal.Open(walConfig, func(key []byte, location wal.Location) error {
 		partition, header, _, err := quorum.CutRecordKey(key)
 		if err == nil {
 			stored := i.getStored(partition)
@@ -75,7 +78,7 @@ func (i *Ingester) loadDisk() error {
 		return err
 	}
 	stats := i.log.GetStats()
-	i.startPosition = stats.Position
+	i.startPosition, i.hasRecoveredRecords = stats.Position, stats.Bytes > 0 && disk.identity.FlushedStartToken == ""
 	isSame, err := disk.recordStart(replica.DiskStart{
 		NodeID: i.config.NodeID, PreviousToken: registration.PreviousStartToken, IsIntact: areFilesIntact && isWALIntact && !wasOverwritten,
 		Position: replica.GenerationPosition{Generation: registration.Generation, Position: stats.Position}, WitnessedPosition: registration.WALPosition,
