@@ -28,6 +28,9 @@ type Config struct {
 	ReadBucket func(ctx context.Context, maxAge time.Duration) (Reading, error)
 	// ReadPeers returns readings of ReadWallClock on other nodes, with the zero Reading for each that has never answered.
 	ReadPeers func(ctx context.Context) []Reading
+	// GetPeerTimes returns the readings of ReadCorrectedClock that the last ReadPeers took. It includes a zero Reading unless they
+	// cover all other nodes. It may be nil.
+	GetPeerTimes func() []Reading
 	// ReadSystemClock replaces time.Now, for a simulation.
 	ReadSystemClock func() time.Time
 	// GetWallClockError returns an error to inject into the wall clock.
@@ -46,6 +49,7 @@ type Clock struct {
 	forwardStepInstant time.Time
 	pauseDetector      pauseDetector
 	disputeDetector    disputeDetector
+	lagTracker         lagTracker
 }
 
 // New returns a clock that continues the current time of the wall clock until Run corrects it.
@@ -60,6 +64,7 @@ func New(config Config) *Clock {
 	c := &Clock{config: config, voteSignal: wait.NewSignal()}
 	wall := c.readWallClock()
 	c.lastWall = wall
+	c.lagTracker.bounds.Store(&lagBounds{hasUnknownPeer: true})
 	c.decision.Store(&decision{selected: wall, wall: wall, lacksPeerReading: config.ReadPeers != nil})
 
 	metrics := promauto.With(config.Registerer)

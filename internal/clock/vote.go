@@ -131,6 +131,7 @@ func (c *Clock) Run(ctx context.Context) error {
 		peerCtx, cancel := context.WithTimeout(ctx, sourceTimeout/2)
 		peers := c.config.ReadPeers(peerCtx)
 		cancel()
+		c.recordCorrectedTimes()
 		maxAge := maxBucketReadingAge
 		if !c.ApplyVote(bucket, peers) {
 			maxAge = 0

@@ -14,6 +14,7 @@ func (n *node) newClock(s *services) *clock.Clock {
 			return s.bucket.ReadClock(ctx, maxAge)
 		},
 		ReadPeers:         func(ctx context.Context) []clock.Reading { return s.peerClocks.ReadPeers(ctx, s.rings.Current()) },
+		GetPeerTimes:      func() []clock.Reading { return s.peerClocks.GetPeerTimes() },
 		GetWallClockError: func() time.Duration { return n.config.WallClockError },
 		Logger:            s.logger,
 		Registerer:        n.registry,

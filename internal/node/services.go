@@ -243,7 +243,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		Bucket: s.bucket, Node: s.identity, Client: s.client, GetStatuses: s.getReplicaStatuses, Clock: s.clock,
 		CheckFault: s.checkRingFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
 		IsBlockedPeer: func(id model.NodeID) bool { return s.connectivity.IsBlockedPeer(id) },
-		CheckNotMoved: s.cluster.CheckNotMoved, Versions: s.versions,
+		CheckNotMoved: s.cluster.CheckNotMoved, Versions: s.versions, DataDirectory: n.config.DataDirectory,
 		RestoreRegistration: func(ctx context.Context) error {
 			return ring.RestoreRegistration(ctx, s.bucket, s.getStart(), registration)
 		},
@@ -252,7 +252,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	n.followClusterVersion(s)
 	s.rings.Subscribe(s.keyring.SetRing)
 	s.connectivity = membership.NewConnectivity(s.rings, s.startToken, s.checkLocalFault)
-	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock.ReadWallClock)
+	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock, s.versions)
 	s.loadMonitor = n.newLoadMonitor(s)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
@@ -288,7 +288,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 			PackStorage: s.compactor, GetCacheBytes: s.diskCache.GetUsedBytes, Scheduler: s.scheduler,
 			Membership: ingester.Membership{
 				ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay,
-				WritePosition: s.writePosition,
+				WritePosition: s.writePosition, AdvanceRingVersion: s.rings.AdvanceRingVersion,
 			},
 			CheckNodeFault: s.checkLocalFault, IsBusy: s.loadMonitor.IsBusy, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {
@@ -297,6 +297,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		s.recent.Replicas = s.ingester
 	}
 	s.querier = n.newQuerier(s, replicas)
+	s.querier.GetClockLag = s.clock.GetLag
 	s.erasure = n.newErasure(s)
 	s.ruler = n.newRuler(s)
 	s.committer, s.audit = s.newCommitter(), s.newAuditLog()

@@ -63,6 +63,8 @@ type Services struct {
 	Rings       ring.Provider
 	// GetUnrecordedTimeCorrection is that of Config, and never nil.
 	GetUnrecordedTimeCorrection func() *ring.TimeCorrection
+	// GetClockLag reports no lag until a node sets it to clock.Clock.GetLag.
+	GetClockLag func() clock.Lag
 }
 
 // New returns the services, and makes config.Server run the tasks of all nodes' queries.
@@ -86,6 +88,6 @@ func New(config Config) *Services {
 	return &Services{
 		Logs: logs.NewService(coordinator), Labels: labels.NewService(coordinator, metricService), Metrics: metricService,
 		Coordinator: coordinator, Catalog: config.Catalog, Clock: cmp.Or(config.Clock, clock.System),
-		Rings: config.Rings, GetUnrecordedTimeCorrection: config.GetUnrecordedTimeCorrection,
+		Rings: config.Rings, GetUnrecordedTimeCorrection: config.GetUnrecordedTimeCorrection, GetClockLag: func() clock.Lag { return clock.Lag{} },
 	}
 }

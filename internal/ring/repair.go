@@ -71,7 +71,7 @@ func (s *RecoveryState) Rebuild(ctx context.Context, clusterID string) (Stored, 
 		state.NextPartitionID = s.Ring.NextPartitionID
 		state.GenerationFloor = s.Ring.GenerationFloor
 		state.PublishedThrough = s.Ring.PublishedThrough
-		state.TimeCorrections = s.Ring.TimeCorrections
+		state.TimeCorrections = slices.Clone(s.Ring.TimeCorrections)
 		for _, node := range s.Ring.Nodes {
 			if node.Generation > 0 {
 				nodes[node.ID] = node
@@ -100,6 +100,8 @@ func (s *RecoveryState) Rebuild(ctx context.Context, clusterID string) (Stored, 
 	state.Fence = state.Version
 	state.NextPartitionID = model.PartitionID(state.Version)
 	state.GenerationFloor = base
+	// The lost versions may have had corrections.
+	state.AddTimeCorrection(TimeCorrection{Version: state.Version})
 
 	for id, node := range nodes {
 		if node.IsServing() {

@@ -21,6 +21,9 @@ type TimeCorrection struct {
 	To   int64 `json:"to"`
 }
 
+// IsUnbounded reports whether c stands for unknown steps, as after a rebuild of the ring. No earlier cursor is valid then.
+func (c TimeCorrection) IsUnbounded() bool { return c.To == 0 }
+
 // Union returns a correction that stands for both c and other.
 func (c TimeCorrection) Union(other TimeCorrection) TimeCorrection {
 	return TimeCorrection{Version: max(c.Version, other.Version), From: max(c.From, other.From), To: min(c.To, other.To)}

@@ -30,8 +30,7 @@ would otherwise close every tail.
 `position` stays a number in the frames: clients need it to forget identities, and an old program that passes it back gets a 400. Without the
 field, that program would pass 0 and get a silent gap.
 
-**Limit.** No record of a correction remains if all nodes stop during an outage of the bucket and restart with a time within that outage, or if
-`repair-ring` replaces an unreadable ring. A resume then gets 503 while its cursor is in the future, and afterwards omits what arrived meanwhile.
+The lease alone [missed two cases](../bugs/tail/unrecorded-time-correction.md), and the cursor's times [follow the slowest clock](../bugs/tail/slower-clocks-hide-lines.md).
 
 ## Replicated records
 

@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 )
 
 // maxPeerCount keeps the cost of a vote independent of the cluster's size.
@@ -19,6 +20,16 @@ const maxPeerCount = 4
 
 type readResponse struct {
 	UnixMicroseconds int64 `cbor:"1,keyasint"`
+	// CorrectedMicroseconds is 0 unless correctedTimeFeature is active and the node trusts its time.
+	CorrectedMicroseconds int64 `cbor:"2,keyasint,omitempty" since:"2"`
+}
+
+var correctedTimeFeature = version.Feature{Name: "the corrected time of a peer", Version: 2}
+
+// LocalClock is implemented by *clock.Clock.
+type LocalClock interface {
+	ReadWallClock() time.Time
+	ReadCorrectedClock() (now time.Time, isTrusted bool)
 }
 
 // Reader reads the clocks of a node's peers. It is not safe for concurrent use.
@@ -27,15 +38,24 @@ type Reader struct {
 	client *transport.Client
 	// readings holds the last reading of each selected peer, so that a peer's outage does not change a vote.
 	readings map[model.NodeID]clock.Reading
+	// correctedTimes is the result of GetPeerTimes.
+	correctedTimes []clock.Reading
 }
 
-// NewReader returns a Reader, and makes server answer the Readers of other nodes with readWallClock.
-func NewReader(server *transport.Server, client *transport.Client, readWallClock func() time.Time) *Reader {
+// NewReader returns a Reader, and makes server answer the Readers of other nodes from local.
+func NewReader(server *transport.Server, client *transport.Client, local LocalClock, versions *version.Gate) *Reader {
 	transport.HandleTyped(server, transport.MethodReadClock, func(context.Context, struct{}) (readResponse, error) {
-		return readResponse{readWallClock().UnixMicro()}, nil
+		response := readResponse{UnixMicroseconds: local.ReadWallClock().UnixMicro()}
+		if now, isTrusted := local.ReadCorrectedClock(); isTrusted && versions.IsActive(correctedTimeFeature) {
+			response.CorrectedMicroseconds = now.UnixMicro()
+		}
+		return response, nil
 	})
-	return &Reader{nodeID: server.GetPeer().ID, client: client}
+	return &Reader{nodeID: server.GetPeer().ID, client: client, correctedTimes: []clock.Reading{{}}}
 }
+
+// GetPeerTimes implements clock.Config.GetPeerTimes.
+func (r *Reader) GetPeerTimes() []clock.Reading { return r.correctedTimes }
 
 // ReadPeers returns the readings of a few nodes of current, which may be nil. A peer that has never answered, or is
 // not known yet, has the zero Reading.
@@ -45,6 +65,10 @@ func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Read
 	}
 	peers := selectPeers(current.GetServingNodes(), r.nodeID)
 	readings := make([]clock.Reading, len(peers))
+	r.correctedTimes = make([]clock.Reading, len(peers))
+	if len(current.GetServingNodes()) > len(peers)+1 {
+		r.correctedTimes = append(r.correctedTimes, clock.Reading{})
+	}
 	var calls sync.WaitGroup
 	for index, peer := range peers {
 		readings[index] = r.readings[peer.ID]
@@ -54,8 +78,12 @@ func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Read
 		calls.Go(func() {
 			sendTime := time.Now()
 			if response, err := transport.CallTyped[struct{}, readResponse](ctx, r.client, peer, transport.MethodReadClock, struct{}{}); err == nil {
-				reading := clock.NewReading(time.UnixMicro(response.UnixMicroseconds), time.Microsecond, sendTime, time.Now())
+				receiveTime := time.Now()
+				reading := clock.NewReading(time.UnixMicro(response.UnixMicroseconds), time.Microsecond, sendTime, receiveTime)
 				readings[index] = reading.Narrow(readings[index])
+				if response.CorrectedMicroseconds != 0 {
+					r.correctedTimes[index] = clock.NewReading(time.UnixMicro(response.CorrectedMicroseconds), time.Microsecond, sendTime, receiveTime)
+				}
 			}
 		})
 	}

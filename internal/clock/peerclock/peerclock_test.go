@@ -16,6 +16,7 @@ func TestResponseFormat(t *testing.T) {
 		t.Fatal(err)
 	}
 	goldentest.RequireBytes(t, "v1.read-response", encoded)
+	goldentest.RequireMessage[readResponse](t, "read-response")
 }
 
 func TestEveryNodeServesEquallyManyPeers(t *testing.T) {

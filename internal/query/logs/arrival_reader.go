@@ -35,6 +35,9 @@ var errTooManyObjects = status.Errorf(status.Unavailable, "this node has no memo
 type ArrivalReader struct {
 	// Reservation, unless it is nil, covers the list of objects. Its owner releases it after the last page.
 	Reservation *memory.Reservation
+	// FirstCreation is the time in Unix microseconds before which no object was created that has an entry to read, apart from
+	// maxClockError. The default is the filter's First. It does not advance with the pages, since a clock may have stepped.
+	FirstCreation int64
 
 	service *Service
 	request Request
@@ -45,18 +48,23 @@ type ArrivalReader struct {
 	mustList, hasRead     bool
 	// arrivalRanges bounds the arrivals of the unread entries of each source that was surveyed.
 	arrivalRanges map[plan.SourceKey]model.TimeRange
+	// endArrival is after every arrival of the first snapshot that was surveyed whole, and math.MaxInt64 until then.
+	endArrival int64
 }
 
 // NewArrivalReader returns a reader of the entries of request's query and time range that filter selects.
 func (s *Service) NewArrivalReader(request Request, filter ArrivalFilter) *ArrivalReader {
 	return &ArrivalReader{
 		service: s, request: request, filter: filter, next: getPushStart(filter.First), mustList: true,
-		arrivalRanges: map[plan.SourceKey]model.TimeRange{},
+		arrivalRanges: map[plan.SourceKey]model.TimeRange{}, FirstCreation: filter.First, endArrival: math.MaxInt64,
 	}
 }
 
 // GetNextArrival returns the arrival before which every entry is read. It is math.MaxInt64 at the end.
 func (r *ArrivalReader) GetNextArrival() int64 { return r.next.Arrival }
+
+// IsFinished reports whether every entry is read that was acknowledged before the first page.
+func (r *ArrivalReader) IsFinished() bool { return r.hasRead && r.next.Arrival >= r.endArrival }
 
 // ListFirstSources returns the records and level-0 sections of the first page's snapshot. The reader finds every acknowledged entry of those.
 func (r *ArrivalReader) ListFirstSources() []plan.Source { return r.firstSources }
@@ -95,7 +103,7 @@ func (r *ArrivalReader) ReadPage(ctx context.Context, maxBytes int64, visit func
 // scanNewSnapshot replaces r.sources, and returns their next page.
 func (r *ArrivalReader) scanNewSnapshot(ctx context.Context, query *plan.Query, maxBytes int64) (page ArrivalPage, _ error) {
 	r.sources = nil
-	oldestCreation := time.UnixMicro(r.next.Arrival).Add(-maxClockError).Unix()
+	oldestCreation := time.UnixMicro(r.FirstCreation).Add(-maxClockError).Unix()
 	objectCount, hasMemory := int64(0), true
 	tracker, err := query.TrackTailSources(ctx, r.service.getTailScope(&r.request), func(object *catalog.Object) bool {
 		if object.CreatedAt < oldestCreation || !hasMemory {
@@ -127,6 +135,12 @@ func (r *ArrivalReader) scanNewSnapshot(ctx context.Context, query *plan.Query, 
 func (r *ArrivalReader) scanSources(ctx context.Context, query *plan.Query, maxBytes int64) (ArrivalPage, error) {
 	if isComplete, err := r.surveySources(ctx, query); err != nil || !isComplete {
 		return ArrivalPage{from: r.next, end: r.next}, err
+	}
+	if r.endArrival == math.MaxInt64 {
+		r.endArrival = math.MinInt64
+		for _, arrivalRange := range r.arrivalRanges {
+			r.endArrival = max(r.endArrival, arrivalRange.Max+1)
+		}
 	}
 	getRange := func(source plan.Source) model.TimeRange {
 		return r.arrivalRanges[source.GetKey()].Intersect(model.TimeRange{Min: r.next.Arrival, Max: math.MaxInt64})

@@ -15,6 +15,8 @@ import (
 const (
 	// maxPositionLead is how far a cursor from another node may lie after the clock, unless that was corrected backward.
 	maxPositionLead = time.Second
+	// maxOpeningDelay bounds the wait of a new tail for the slowest clock. With a larger lag, the tail opens at that clock's time.
+	maxOpeningDelay = 2 * time.Second
 	// maxRewind bounds the earlier entries that a resume repeats because the time was wrongly in the past for a while.
 	maxRewind = 24 * time.Hour
 	// correctionMargin is in microseconds.
@@ -26,6 +28,8 @@ var (
 		"the cluster's time was corrected backward; reconnect for the later entries")}
 	errUnrecordedCorrection = status.Errorf(status.Unavailable,
 		"the time was corrected backward since the cursor in resume_from, and the bucket has no record of that yet; retry")
+	errCorrectionsUnknown = status.Errorf(status.InvalidArgument,
+		"since the cursor in resume_from, repair-ring has rebuilt the ring; query the range and open a new tail")
 	errRewindTooLong = status.Errorf(status.InvalidArgument,
 		"since the cursor in resume_from, the cluster's time was corrected to over %s before both the cursor and now; "+
 			"query the range and open a new tail", maxRewind)
@@ -57,15 +61,27 @@ type Cursor struct {
 // backlogSelection is the newest Limit entries from the timestamp Start on, of those that arrived before EndArrival.
 type backlogSelection struct{ Start, Limit, EndArrival int64 }
 
-// newOpeningCursor returns the cursor of a tail that opens now, with the result of request as its earlier entries.
-func newOpeningCursor(querier *query.Services, request *logs.Request) Cursor {
+// getSlowestTime returns a time that the clocks of all nodes have reached. It ignores a forward step until each attempt that
+// arrived before the step is visible.
+func getSlowestTime(querier *query.Services) time.Time {
+	now := querier.Clock.Now()
+	return now.Add(-querier.GetClockLag().Recent)
+}
+
+// newOpeningCursor returns the cursor of a tail that opens now, with the result of request as its earlier entries. After
+// openingDelay, no node assigns an arrival before its OpenedAt.
+func newOpeningCursor(querier *query.Services, request *logs.Request) (_ Cursor, openingDelay time.Duration) {
 	// The ring is read first, so that the cursor claims no correction that came after its time.
 	ringVersion, corrections := listCorrections(querier, 0)
-	now := querier.Clock.Now().UnixMicro()
+	now, lag := querier.Clock.Now().UnixMicro(), querier.GetClockLag()
+	openedAt, openingDelay := now, lag.Current
+	if openingDelay > maxOpeningDelay {
+		openedAt, openingDelay = now-lag.Current.Microseconds(), 0
+	}
 	cursor := Cursor{
-		RingVersion: ringVersion, Position: now - maxVisibilityDelay.Microseconds(), OpenedAt: now,
+		RingVersion: ringVersion, Position: max(now-lag.Recent.Microseconds()-maxVisibilityDelay.Microseconds(), 1), OpenedAt: openedAt,
 		HistoryEnd: max(request.TimeRange.Min, math.MinInt64+1) - 1,
-		Backlog:    backlogSelection{Start: request.TimeRange.Min, Limit: int64(request.Limit), EndArrival: now},
+		Backlog:    backlogSelection{Start: request.TimeRange.Min, Limit: int64(request.Limit), EndArrival: openedAt},
 	}
 	for _, correction := range corrections {
 		if correction.From > max(now, cursor.OldArrivals.Max) {
@@ -74,7 +90,7 @@ func newOpeningCursor(querier *query.Services, request *logs.Request) Cursor {
 			cursor.OldArrivals = model.TimeRange{Min: correction.From - correctionMargin, Max: correction.From}
 		}
 	}
-	return cursor
+	return cursor, openingDelay
 }
 
 // listCorrections returns the ring's version, and its corrections after knownVersion, oldest first. One that the node has yet to
@@ -94,6 +110,20 @@ func (c *Cursor) isInFuture(now time.Time) bool {
 	return max(c.Position, c.OpenedAt) > now.Add(maxPositionLead).UnixMicro()
 }
 
+// getFirstCreation returns a time from which the objects were created that hold the entries of c with an arrival from firstArrival on.
+// After a backward correction, that precedes the arrivals of the old time.
+func (c *Cursor) getFirstCreation(querier *query.Services, firstArrival int64) int64 {
+	firstCreation := firstArrival
+	_, corrections := listCorrections(querier, 0)
+	for _, correction := range corrections {
+		if correction.From+correctionMargin >= firstArrival {
+			// A tail that opened after the correction has no entry of the old time to send.
+			firstCreation = min(firstCreation, max(correction.To-correctionMargin, c.OpenedAt))
+		}
+	}
+	return firstCreation
+}
+
 // checkTime returns errTimeCorrected if a tail at c must close. A correction that is not recorded yet closes it later.
 func (c *Cursor) checkTime(querier *query.Services) error {
 	ringVersion, corrections := listCorrections(querier, c.RingVersion)
@@ -111,6 +141,9 @@ func (c *Cursor) applyCorrections(querier *query.Services) error {
 	for _, correction := range corrections {
 		if correction.Version > ringVersion {
 			return errUnrecordedCorrection
+		}
+		if correction.IsUnbounded() {
+			return errCorrectionsUnknown
 		}
 		if distance := correction.From - c.CorrectedFrom; max(distance, -distance) > correctionMargin {
 			c.CorrectedFrom = correction.From

@@ -9,18 +9,20 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/clock"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/quorum"
+	"ringlog/internal/wait"
 )
 
 const (
-	// maxVisibilityDelay bounds the time from the Arrival of one attempt of a push to the acknowledgment of that attempt,
-	// plus the difference between the corrected clocks of two nodes. An attempt that failed can become visible at any time.
-	maxVisibilityDelay = time.Minute
+	// maxVisibilityDelay bounds the time from the Arrival of one attempt of a push to the acknowledgment of that attempt.
+	// An attempt that failed can become visible at any time.
+	maxVisibilityDelay = clock.LagHistory
 	// replayStallTimeout is how long the records wait for a replay that gets no page, such as while the bucket is down.
 	replayStallTimeout = 5 * time.Second
 	// concurrentBatchCount is the maximum number of batches of records that a Follower reads at once.
@@ -121,20 +123,25 @@ func Follow(ctx context.Context, querier *query.Services, request logs.Request, 
 	if err := request.Validate(); err != nil {
 		return nil, nil, err
 	}
-	f := newFollower(querier, request, newOpeningCursor(querier, &request), limits)
+	origin, openingDelay := newOpeningCursor(querier, &request)
+	openingTime := time.Now().Add(openingDelay)
+	f := newFollower(querier, request, origin, limits)
 	f.records.startTolerance = clockTolerance
 	// The listing precedes the search, so that an entry which arrives between them is read twice rather than never.
 	listing, err := f.listSources(ctx, quorum.Cursor{})
 	if err != nil {
 		return nil, nil, err
 	}
-	f.progress.marks, f.progress.recordsReadAt = listing.Marks, time.UnixMicro(f.origin.OpenedAt)
+	f.progress.marks, f.progress.recordsReadAt = listing.Marks, time.UnixMicro(origin.Position).Add(maxVisibilityDelay)
 	f.records.skipListing(&listing, f.progress.recordsReadAt)
 	f.progress.addReadRecords(f.records.cursor)
 	f.skipStoredObjects(ctx, &listing)
 	found, err := f.findBacklog(ctx, request)
 	if len(found) == request.Limit {
 		f.origin.HistoryEnd = found[0].Timestamp
+	}
+	if err == nil && !wait.Sleep(ctx, time.Until(openingTime)) {
+		err = context.Cause(ctx)
 	}
 	return found, f, err
 }

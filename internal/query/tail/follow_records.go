@@ -58,7 +58,7 @@ func (r *followedRecords) isConcurrent(record *quorum.ListedRecord) bool {
 // ReadRecords passes the entries of the records that it has not read before to visit. After an error that is neither final
 // nor from visit, it can be called again.
 func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
-	listedAt := f.querier.Clock.Now()
+	listedAt := getSlowestTime(f.querier)
 	cursor := f.GetCursor(f.GetPosition())
 	if err := cursor.checkTime(f.querier); err != nil {
 		return err

@@ -20,8 +20,6 @@ type replay struct {
 	objectKeys []string
 	// isFull means that the replay begins at the position.
 	isFull bool
-	// endArrival is after every arrival of the reader's first sources.
-	endArrival int64
 	// readID is that of the pushes that the replay logs.
 	readID   uint32
 	withheld withheldEntries
@@ -30,7 +28,7 @@ type replay struct {
 // startFullReplay closes the gap: it starts a replay of every attempt that may be unread.
 func (f *Follower) startFullReplay() {
 	f.objects.hasGap = false
-	f.startReplay(math.MinInt64, f.querier.Clock.Now(), slices.Collect(maps.Keys(f.objects.pending)))
+	f.startReplay(math.MinInt64, getSlowestTime(f.querier), slices.Collect(maps.Keys(f.objects.pending)))
 	f.objects.replay.isFull = true
 }
 
@@ -38,9 +36,10 @@ func (f *Follower) startReplay(firstArrival int64, readAt time.Time, objectKeys 
 	filter := f.getFilter()
 	filter.First = max(firstArrival, f.getProgress().completeArrival)
 	f.objects.replay = &replay{
-		reader: f.querier.Logs.NewArrivalReader(f.request, filter), readAt: readAt, objectKeys: objectKeys, endArrival: math.MaxInt64,
+		reader: f.querier.Logs.NewArrivalReader(f.request, filter), readAt: readAt, objectKeys: objectKeys,
 		withheld: newWithheldEntries(f.objects.pending),
 	}
+	f.objects.replay.reader.FirstCreation = f.origin.getFirstCreation(f.querier, filter.First)
 	f.objects.replay.reader.Reservation = f.objects.reservation
 }
 
@@ -48,12 +47,10 @@ func (f *Follower) startReplay(firstArrival int64, readAt time.Time, objectKeys 
 func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 	current := f.objects.replay
 	f.updateProgress(func(progress *followProgress) { progress.isReplaying = current.isFull })
-	for current.reader.GetNextArrival() < current.endArrival {
+	for !current.reader.IsFinished() {
 		if err := current.reader.ReadPage(ctx, f.getPageBytes(), func(page *logs.ArrivalPage) error {
 			f.endObjectWait()
 			defer f.startObjectWait()
-			lastArrival := max(f.querier.Clock.Now().UnixMicro(), f.origin.OldArrivals.Max)
-			current.endArrival = min(current.endArrival, lastArrival+maxVisibilityDelay.Microseconds())
 			current.withheld.removeFromPage(page)
 			return f.visitPage(ctx, page, current, visit)
 		}); err != nil {

@@ -56,6 +56,8 @@ type Config struct {
 	IsBlockedPeer func(model.NodeID) bool
 	// Clock is watched for backward steps, which the ring records. It may be nil.
 	Clock Clock
+	// DataDirectory keeps the last time of Clock across a restart. It may be empty.
+	DataDirectory string
 	// Controller applies while this node holds the lease. An empty ClusterID is replaced by a random one.
 	Controller controller.Config
 	Logger     *slog.Logger
@@ -114,6 +116,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, provider: ring.NewStaticProvider(nil), refreshSignal: wait.NewSignal()}
 	s.stored.Store(&ring.Stored{})
 	s.minVersion.Store(config.MinRingVersion)
+	s.restoreLastTime()
 	s.registerMetrics()
 	return s
 }

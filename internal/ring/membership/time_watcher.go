@@ -23,7 +23,8 @@ type Clock interface {
 }
 
 // timeWatcher notices backward steps of the node's time. Each node watches and records its own, because nodes adopt a
-// correction at different instants. A step while all nodes were stopped shows in the lease, which has its holder's last time.
+// correction at different instants. A step while all nodes were stopped shows in the lease, which has its holder's last time,
+// or in the node's file, which also advances while the bucket is unreachable.
 // A timeWatcher is safe for concurrent use.
 type timeWatcher struct {
 	mutex sync.Mutex
@@ -90,10 +91,11 @@ func (s *Service) runTimeWatcher(ctx context.Context) {
 			break
 		}
 	}
-	// A slow bucket must not delay the samples.
+	// A slow bucket or disk must not delay the samples.
 	var recorder sync.WaitGroup
 	defer recorder.Wait()
 	recorder.Go(func() { s.recordTimeCorrections(ctx) })
+	recorder.Go(func() { s.runLastTimeWriter(ctx) })
 	for isRunning := ctx.Err() == nil; isRunning; isRunning = wait.Sleep(ctx, timeSampleInterval) {
 		if s.config.Clock.Check() == nil {
 			s.timeWatcher.observeTime(s.config.Clock.Now(), s.getVersion())

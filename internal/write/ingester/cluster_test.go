@@ -130,6 +130,8 @@ type testCluster struct {
 	partition ring.Partition
 	diskBytes int64
 	expected  []string
+	// advanceRingVersion, if set, is Membership.AdvanceRingVersion.
+	advanceRingVersion atomic.Pointer[func() error]
 }
 
 func newTestCluster(t *testing.T, diskBytes int64) *testCluster {
@@ -185,6 +187,12 @@ func (c *testCluster) start(index int) {
 	membership.applyDefaults()
 	membership.WritePosition = func(_ context.Context, position replica.GenerationPosition) error {
 		node.position.Store(&position)
+		return nil
+	}
+	membership.AdvanceRingVersion = func(context.Context) error {
+		if advance := c.advanceRingVersion.Load(); advance != nil {
+			return (*advance)()
+		}
 		return nil
 	}
 	if position := node.position.Load(); position != nil {

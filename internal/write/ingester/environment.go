@@ -173,7 +173,7 @@ func (p *partition) readPayloads(records []*replica.Record, buffer []byte) ([][]
 
 func (p *partition) Publish(objects []model.Level0Object, done func(error)) {
 	runAction(p, "publish", publishTimeout, func(ctx context.Context) error {
-		return p.ingester.config.Storage.Publish(ctx, objects)
+		return p.announcePublication(ctx, p.ingester.config.Storage.Publish(ctx, objects))
 	}, done)
 }
 
@@ -187,7 +187,7 @@ func (p *partition) ExpeditePublication(objects []model.Level0Object) {
 // PublishRecords has a timeout that no slow round reaches, because the flush that follows it would repeat the round's work.
 func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
 	runAction(p, "publish_records", flushTimeout, func(ctx context.Context) error {
-		return p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent)
+		return p.announcePublication(ctx, p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent))
 	}, done)
 }
 

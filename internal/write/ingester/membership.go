@@ -1,7 +1,9 @@
 package ingester
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -16,6 +18,8 @@ type Membership struct {
 	ReportPossibleLoss func(partition model.PartitionID, cause string)
 	GetTimeOfDay       func() (time.Time, error)
 	WritePosition      func(ctx context.Context, position replica.GenerationPosition) error
+	// AdvanceRingVersion makes all nodes read their cached manifests again.
+	AdvanceRingVersion func(ctx context.Context) error
 }
 
 func (m *Membership) applyDefaults() {
@@ -24,6 +28,7 @@ func (m *Membership) applyDefaults() {
 	}
 	m.ReadHolder = func(context.Context, model.NodeID) (ring.Holder, error) { return ring.Holder{}, nil }
 	m.WritePosition = func(context.Context, replica.GenerationPosition) error { return nil }
+	m.AdvanceRingVersion = func(context.Context) error { return nil }
 	m.ReportPossibleLoss = func(model.PartitionID, string) {}
 	m.GetTimeOfDay = func() (time.Time, error) { return time.Now(), nil }
 }
@@ -42,6 +47,18 @@ func (p *partition) ReadStopMarker(rank int, done func(*replica.StopMarker)) {
 
 func (p *partition) ReportPossibleLoss(cause string) {
 	p.ingester.config.Membership.ReportPossibleLoss(p.members.ID, cause)
+}
+
+// announcePublication follows a change of manifests that ended with publishError. No query lists a retired replica, so its marks
+// invalidate no cached manifest (T3). If the ring's version cannot replace them, the publication fails and is repeated.
+func (p *partition) announcePublication(ctx context.Context, publishError error) error {
+	config := &p.ingester.config
+	members, isListed := config.Rings.Current().GetPartition(p.members.ID)
+	_, isPartial := errors.AsType[*replica.PartialPublishError](publishError)
+	if isListed && members.GetRank(config.NodeID) >= 0 || publishError != nil && !isPartial {
+		return publishError
+	}
+	return cmp.Or(config.Membership.AdvanceRingVersion(ctx), publishError)
 }
 
 // HasRetiredData reports whether the node holds unpublished data of a partition that its ring does not list.

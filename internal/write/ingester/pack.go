@@ -31,6 +31,6 @@ func (p *partition) ReleasePacked(request replica.PackRequest, packCount int, do
 // CommitSections implements replica.Packer.
 func (p *partition) CommitSections(objects []model.Level0Object, done func(error)) {
 	runAction(p, "publish", publishTimeout, func(ctx context.Context) error {
-		return p.ingester.config.PackStorage.CommitSections(ctx, objects)
+		return p.announcePublication(ctx, p.ingester.config.PackStorage.CommitSections(ctx, objects))
 	}, done)
 }

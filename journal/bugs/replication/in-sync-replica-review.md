@@ -18,4 +18,4 @@ needs anyway.
 holder, so the partition is now replaced within seconds. The holder later published the record as a retired replica, but no watermark
 sent queries to the manifest until some later line was published. The test of T6 had been changed to run without a controller, which
 hid that; it now runs both ways. Retiring a partition without one of its replicas raises the ring's watermark to the time of day.
-A cached manifest can still hide it for a minute.
+A cached manifest [could still hide it](publication-of-a-retired-replica.md) for a minute.

@@ -9,5 +9,4 @@ the tail's node was an hour ahead. All nodes were killed 0.8 s later, so nothing
 
 The test now stops all nodes before it advances the bucket's clock. Its faults and assertions are unchanged.
 
-**Left in the product:** if a node's time is ahead of the lease holder's when it is killed, its cursors get that 503 until the time reaches them.
-No line is omitted silently, and a new tail works.
+The cursors of such a node got that 503 until the time reached them, which [was fixed later](../tail/slower-clocks-hide-lines.md).

@@ -1,0 +1,113 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"ringlog/internal/clock"
+	"ringlog/internal/knownbug"
+	"ringlog/internal/ring"
+	"ringlog/internal/status"
+)
+
+func (f *followTest) setClockLag(lag time.Duration) {
+	f.queriers[0].GetClockLag = func() clock.Lag { return clock.Lag{Current: lag, Recent: lag} }
+}
+
+func TestFollowerOpensAfterTheSlowestClockHasReachedItsOpeningTime(t *testing.T) {
+	const lag = 200 * time.Millisecond
+	f := newFollowTest(t)
+	f.setClockLag(lag)
+	startTime := time.Now()
+	if f.openFollower(); time.Since(startTime) < lag {
+		t.Errorf("the Follower opened after %s, when a clock that lags by %s still assigned earlier arrivals", time.Since(startTime), lag)
+	}
+}
+
+func TestFollowerPassesPushesThroughANodeThatHasNotAdoptedAForwardStep(t *testing.T) {
+	const step = 2 * time.Minute
+	for name, reconnect := range map[string]func(*followTest){"new": (*followTest).openFollower, "resumed": (*followTest).resumeFollower} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowTest(t)
+			f.request.TimeRange.Min = math.MaxInt64
+			f.openFollower()
+			f.clock.advance(step)
+			f.setClockLag(step)
+			f.requireLines()
+			reconnect(f)
+			f.pushLine(0, f.getArrivalOffset()-step.Microseconds(), 100)
+			f.flushAll(300)
+			f.requireLines("100")
+		})
+	}
+}
+
+func TestCursorOfANodeWhoseClockIsAheadResumesOnAnotherNode(t *testing.T) {
+	f := newFollowTest(t)
+	f.clock.advance(time.Hour)
+	f.setClockLag(time.Hour)
+	f.openFollower()
+	f.requireLines()
+	expected := slices.Concat(f.pushRange(0, 100, 1), f.pushRange(0, 101, 1), f.pushRange(0, 102, 1))
+	f.clock.advance(-time.Hour)
+	f.setClockLag(0)
+	f.setPhaseDivisor(1e9) // Each page has one push.
+	f.flushAll(300)
+	f.resumeFollower()
+	f.requireLines(expected...)
+}
+
+// checkLines is requireLines for a known bug.
+func (f *followTest) checkLines(expected []string) error {
+	if actual := mustSucceed(f.readLines()); !slices.Equal(expected, actual) {
+		return fmt.Errorf("expected %q, actual %q", expected, actual)
+	}
+	return nil
+}
+
+func TestResumeFindsAPushThroughAnUnreadNodeThatKeepsAnEarlierTime(t *testing.T) {
+	f := newFollowTest(t)
+	f.clock.advance(time.Hour)
+	f.requireLines()
+	f.pushLine(0, 1, 100)
+	f.resumeFollower()
+	knownbug.Expect(t, "A tail can omit lines while the nodes disagree on the time", func() error { return f.checkLines([]string{"100"}) })
+}
+
+func TestResumeFindsAnObjectOfACompactorWhoseTimeIsBehind(t *testing.T) {
+	f := newFollowTest(t)
+	// Objects have the real time.
+	f.clock.now.Store(time.Now().Add(time.Hour).UnixMicro())
+	f.openFollower()
+	expected := f.pushRange(0, 100, 1)
+	f.publishAndCompact()
+	mustSucceed(f.resumeAt(f.arrival)) // A replay has reached this position.
+	knownbug.Expect(t, "A tail can omit lines while the nodes disagree on the time", func() error { return f.checkLines(expected) })
+}
+
+func TestResumeFindsArrivalsOfTheOldTimeInObjectsThatWereCreatedAfterACorrection(t *testing.T) {
+	f := newFollowTest(t)
+	// Objects have the real time, which is the corrected one here.
+	f.clock.now.Store(time.Now().Add(time.Hour).UnixMicro())
+	f.openFollower()
+	expected := f.pushRange(0, 100, 1)
+	f.correctTime(time.Hour)()
+	f.publishAndCompact()
+	f.resumeFollower()
+	// The connection ends after the replay has reached a later arrival, but not the old ones.
+	mustSucceed(f.resumeAt(f.clock.advance(10 * time.Minute)))
+	f.requireLines(expected...)
+}
+
+func TestResumeIsRefusedAfterTheRingWasRebuilt(t *testing.T) {
+	f := newFollowTest(t)
+	recoveryState := mustSucceed(ring.ReadRecoveryState(t.Context(), f.store, nil))
+	f.queriers[0].Rings = ring.NewStaticProvider(mustSucceed(recoveryState.Rebuild(t.Context(), "cluster")).Ring)
+	f.requireRefusedResume(status.InvalidArgument)
+	f.openFollower()
+	f.resumeFollower()
+	f.requireLines(f.pushRange(0, 100, 1)...)
+}
