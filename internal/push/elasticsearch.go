@@ -26,14 +26,21 @@ const (
 	actionDelete
 )
 
+const (
+	actionValue     = `\s*:\s*("([^"\\]|\\.)*"|[^\s",{}]+)\s*`
+	actionParameter = `\s*"(_\w+|routing|pipeline|version|version_type|if_seq_no|if_primary_term|retry_on_conflict|require_alias|require_data_stream)"` + actionValue
+)
+
 var (
 	elasticsearchLabelNames = []string{indexLabel}
 
 	errUnsupportedAction = errors.New(`the actions "update" and "delete" are not supported; expected "index" or "create"`)
 	errLongDocumentID    = errors.New(`"_id" exceeds the limit of 512 bytes`)
 
-	// actionLinePattern matches an action whose parameters are empty or name a target. Other objects of that form are documents.
-	actionLinePattern = regexp.MustCompile(`^\{\s*"(index|create|update|delete)"\s*:\s*\{(\s*|[^{}]*"_(index|id|type)"[^{}]*)\}\s*\}$`)
+	// actionLinePattern matches an action whose parameters are empty, or name a target beside others that Elasticsearch defines.
+	// Other objects of that form are documents.
+	actionLinePattern = regexp.MustCompile(`^\{\s*"(index|create|update|delete)"\s*:\s*\{(\s*|` +
+		`(` + actionParameter + `,)*\s*"_(index|id|type)"` + actionValue + `(,` + actionParameter + `)*)\}\s*\}$`)
 )
 
 // bulkAction is the line that precedes a document, such as {"index": {"_index": "name", "_id": "1"}}.

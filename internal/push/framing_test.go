@@ -76,7 +76,7 @@ func TestMissingBulkDocumentRejectsTheRequest(t *testing.T) {
 		}
 	}
 	longDocument := `{"index":{"_index":"` + strings.Repeat("a", 8<<10) + `"}}`
-	for _, document := range []string{`{"update":{"user":"a"}}`, `{"index":{},"log":"a"}`, `{"index":1}`, longDocument} {
+	for _, document := range []string{`{"update":{"user":"a"}}`, `{"update":{"_id":7,"status":"paid"}}`, `{"delete":{"user":"a","_id":"7"}}`, `{"index":{},"log":"a"}`, `{"index":1}`, longDocument} {
 		checkEqual(t, []string{document}, listLines(mustDecode(t, newEventRequest(t, ElasticsearchBulk, "", actions[0], document))))
 	}
 }
