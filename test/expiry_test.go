@@ -1,6 +1,7 @@
 package test
 
 import (
+	"net/http"
 	"slices"
 	"strconv"
 	"testing"
@@ -55,6 +56,20 @@ func TestLongerRetentionReturnsStoredLinesBeforeTheCutoffOfAnExpiry(t *testing.T
 		client.push(unflushed)
 		cluster.runAdmin(t, "compact").requireExit(0)
 	}
+}
+
+func TestPushOfLinesThatMayBeRemovedIsRejected(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client, oldTime := cluster.getClient(t, 0, "acme"), baseTime.Add(-10*24*time.Hour)
+	const rules = `retention_stream=[{selector: '{env="dev"}', period: 2d}, {selector: '{app="audit"}', priority: 1, period: 20d}]`
+	cluster.runAdmin(t, "tenant", "set", "acme", rules, "--confirm").requireExit(0)
+	client.sendJSONPush(encodeJSONPush(
+		newStream(labels{"app": "shop", "env": "dev"}, oldTime, "rejected"), newStream(labels{"app": "shop", "env": "dev"}, baseTime, "recent"),
+		newStream(labels{"app": "audit", "env": "dev"}, oldTime, "exempt"), newStream(labels{"app": "shop", "env": "prod"}, oldTime, "unselected"),
+	)).requireStatus(http.StatusBadRequest)
+	cluster.runAdmin(t, "tenant", "unset", "acme", "retention_stream", "--confirm").requireExit(0)
+	requireEqual(t, []string{"exempt", "recent", "unselected"}, slices.Sorted(slices.Values(client.queryLines(`{app=~".+"}`, "since=20d"))))
 }
 
 func TestLateCopyOfExpiredLinesStaysHiddenBesideTheirImport(t *testing.T) {

@@ -85,7 +85,7 @@ var isolationCases = map[string]isolationCase{
 	"detected_labels":                  newReadCase("", `{"label":"app","cardinality":1}`),
 	"detected_fields":                  newReadCase(allStreams, "ownfield"),
 	"detected_field/{name}/values":     newReadCase(allStreams, `["ownvalue"]`),
-	"patterns":                         newReadCase(allStreams, ownLine, ",1]]}]"),
+	"patterns":                         newReadCase(allStreams, ownLine, `,1]],"regexp":"^ownfield=ownvalue$"}]`),
 	"format_query":                     newReadCase(allStreams, "service_name"),
 	"drilldown-limits":                 newReadCase("", `"retention_period":"30d"`),
 	"rules":                            newReadCase("", "ownAlert"),

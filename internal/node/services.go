@@ -260,7 +260,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.recent = s.newRecentService()
 	s.catalog = catalog.New(catalog.Config{
 		Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion,
-		RaiseMark: s.rings.AdvanceRingVersion, Peers: s.recent,
+		RaiseMark: s.rings.AdvanceRingVersion, Peers: s.recent, ListRingPartitions: ring.NewPartitionLister(s.bucket),
 	})
 	s.usage = s.newUsageService()
 	s.compactor = n.newCompactor(s)
@@ -274,7 +274,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	})
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, GetLifecycle: s.tenants.GetLifecycle, GetExpiryDeletions: s.tenants.GetExpiryDeletions,
+		GetLimits: s.tenants.GetLimits, GetRejectingDeletions: s.tenants.GetRejectingDeletions, GetExpiryDeletions: s.tenants.GetExpiryDeletions,
 		ResolveArrival:      s.firstArrivals.ResolveArrival,
 		CheckOwnerUnchanged: s.tenants.CheckOwnerUnchanged, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,

@@ -17,8 +17,8 @@ import (
 	"ringlog/internal/model"
 )
 
-// A stream retention exists only as an override in the bucket, and every change of it needs a confirmation (I10). Pushes,
-// the bound of queries and the expiry of whole objects use the longest period. Each shorter one becomes a model.Deletion.
+// A stream retention exists only as an override in the bucket, and every change of it needs a confirmation (I10). The bound
+// of queries and the expiry of whole objects use the longest period. Each shorter one becomes a model.Deletion, which pushes apply too.
 
 const (
 	minStreamPeriod       = Duration(24 * time.Hour)

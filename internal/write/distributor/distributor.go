@@ -56,9 +56,9 @@ type Config struct {
 	GetLimits func(tenant string) tenant.Limits
 	// Settings is the source of GetLimits. It is nil if the limits never change.
 	Settings Settings
-	// GetLifecycle and GetExpiryDeletions, unless they are nil, are those of tenant.Registry.
-	GetExpiryDeletions func(tenant string) model.Deletions
-	GetLifecycle       func(tenant string) tenant.Lifecycle
+	// GetRejectingDeletions and GetExpiryDeletions, unless they are nil, are those of tenant.Registry.
+	GetExpiryDeletions    func(tenant string) model.Deletions
+	GetRejectingDeletions func(tenant string, now time.Time) model.Deletions
 	// CheckOwnerUnchanged, unless it is nil, is that of tenant.Registry.
 	CheckOwnerUnchanged func(tenant string, settingsVersion uint64) error
 	// ResolveArrival, unless it is nil, is that of firstarrival.Store.

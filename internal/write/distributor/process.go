@@ -100,8 +100,8 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		return nil
 	}
 	var deletions model.Deletions
-	if d.config.GetLifecycle != nil {
-		deletions = d.config.GetLifecycle(j.state.id).ListIrrevocableDeletions()
+	if d.config.GetRejectingDeletions != nil {
+		deletions = d.config.GetRejectingDeletions(j.state.id, d.config.Clock.GetEarliestTime())
 	}
 	decodeCheckpoint := func() error { return cmp.Or(checkpoint(), d.checkDecodeTime(j.state.id, slot)) }
 	decoder := push.AcquireDecoder()

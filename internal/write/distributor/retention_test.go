@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/model"
 	"ringlog/internal/tenant"
 )
 
@@ -84,5 +86,24 @@ func TestRetentionThatIsShortenedDuringAnUploadApplies(t *testing.T) {
 		rejection, err := node.Push(t.Context(), request)
 		checkNoError(t, err)
 		checkEqual(t, 1, rejection.EntryCount)
+	}
+}
+
+func TestPushAfterTheCancelPeriodIsRejectedBeforeTheRemovalBegins(t *testing.T) {
+	store, err := tenant.NewStore(tenant.Config{Bucket: buckettest.NewMemory()})
+	checkNoError(t, err)
+	for app, age := range map[string]time.Duration{"cancelable": 23 * time.Hour, "due": 25 * time.Hour} {
+		deletion := model.Deletion{Query: fmt.Sprintf("{app=%q}", app), TimeRange: model.AllTime}
+		_, err := store.AddDeleteRequest(t.Context(), testTenant, deletion, time.Now().Add(-age))
+		checkNoError(t, err)
+	}
+	c := startCluster(t, 3)
+	for _, node := range c.nodes {
+		node.config.GetRejectingDeletions = store.GetRejectingDeletions
+	}
+	for app, expectedCount := range map[string]int{"cancelable": 0, "due": 1} {
+		rejection, err := c.getMembers()[0].Push(t.Context(), newRequest(encodeBody([]string{"line"}, app)))
+		checkNoError(t, err)
+		checkEqual(t, expectedCount, rejection.EntryCount)
 	}
 }

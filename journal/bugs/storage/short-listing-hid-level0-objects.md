@@ -16,6 +16,3 @@ be missed if the ring is lost too, and so can a tenant that has neither a manife
 
 **Test.** `TestShortListingsHideNoLevel0ObjectFromAnErasure`, `TestShortListingsHideNoLevel0ObjectFromARecovery` and
 `TestShortListingsMakeNoDeferredSectionMissing`.
-
-**Open.** Commands with `--bucket` pass the ring's partitions to the catalog, but nodes do not set `ListRingPartitions` yet. A node therefore
-relies on the ledgers, and can miss a partition that has never published.
