@@ -51,7 +51,12 @@ func TestLateUploadOfDeletedLinesIsHiddenAndSwept(t *testing.T) {
 		cluster.compact(t, 0)
 	}
 	requireEqual(t, nil, cluster.findStoredText(t, secretText))
-	waitUntil(t, "the disk caches are erased", func() bool {
-		return !slices.ContainsFunc(cluster.listCacheFiles(t), func(path string) bool { return slices.Contains(cacheFiles, path) })
+	waitUntil(t, "the removal is repeated", func() bool {
+		return slices.ContainsFunc(cluster.Nodes, func(node *localcluster.Process) bool {
+			return strings.Contains(node.ReadLogTail(1000), "repeated the removal")
+		})
 	})
+	if slices.ContainsFunc(cluster.listCacheFiles(t), func(path string) bool { return slices.Contains(cacheFiles, path) }) {
+		t.Errorf("one of the cache files %v remains", cacheFiles)
+	}
 }

@@ -73,6 +73,10 @@ func (s *Scanner) applyExclusions(r *Rows) error {
 	if len(s.options.Exclusions) == 0 {
 		return nil
 	}
+	if s.options.KeptRows != nil {
+		r.KeepRows(s.options.KeptRows)
+		return nil
+	}
 	for index := range s.options.Exclusions {
 		if exclusion := &s.options.Exclusions[index]; len(r.Spans) > 0 && exclusion.TimeRange.Overlaps(r.GetTimeBounds()) {
 			if err := s.applyExclusion(r, exclusion); err != nil {

@@ -27,6 +27,8 @@ type ScanOptions struct {
 	LineFilter LineFilter
 	// Exclusions deselects deleted entries.
 	Exclusions Exclusions
+	// KeptRows, if not nil, is the known result of Exclusions for each row of the only block that is scanned.
+	KeptRows []bool
 	// SkipLines and SkipMetadata leave Entry.Line and Entry.Metadata nil. With both set and no LineFilter, a body is
 	// read only to decide whether entries with equal timestamps are duplicates.
 	SkipLines, SkipMetadata bool

@@ -129,6 +129,17 @@ func (r *Registry) ListSweptTenants() (tenants []string) {
 	return slices.Compact(tenants)
 }
 
+// GetShortestRetention returns, as last read, the least period for which a stream of tenant is kept.
+func (s *Store) GetShortestRetention(tenant string) time.Duration {
+	policy := s.GetRetentionPolicy(tenant)
+	shortest := policy.getLongestPeriod()
+	// At the Unix epoch, each time range ends just before the negative of its period.
+	for _, deletion := range policy.ListDeletions(time.Unix(0, 0)) {
+		shortest = min(shortest, time.Duration(-deletion.TimeRange.Max-1))
+	}
+	return shortest
+}
+
 // ReadRemovableDeletions reads the irrevocable deletions of tenant from the bucket and, unless now is zero, its stream retentions
 // at that confirmed time. checkUnchanged is the catalog.Change.CheckPrecondition of their removal. Two changes can shorten what they
 // select. A longer retention fences the manifest afterwards. The end of StateDeleted precedes the commit of each entry that it spares.

@@ -28,7 +28,7 @@ each packing has a block of IDs, and its unused rest enters the ledger together 
 | Damage | `verify` names a missing pack without any replica. A packing fails on a damaged input; a pack's sections are deferred like others |
 | Backup | It publishes first. A request to publish also waits for the packs that appear meanwhile |
 | Erasure | A pack with a deleted entry is published and deleted. A packer that finds an input published after its upload discards its packs |
-| Expiry | Queries hide expired lines, but packs keep them for up to one more interval |
+| Expiry | A tenant whose lines could expire within the interval is not packed. After a retention is shortened, packs keep hidden lines for up to one interval |
 | Usage | A sample publishes all packs. A tenant's own request adds its sections of packs, without their resends |
 | Ring change | A partition that stays commits only the tenants that leave it, and packs the others again. One that is retired commits all |
 

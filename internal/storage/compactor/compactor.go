@@ -54,6 +54,8 @@ type Config struct {
 	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
 	// GetCachedRetention is as in compact.Config.
 	GetCachedRetention func(tenant string) time.Duration
+	// GetShortestRetention is as in publish.Config.
+	GetShortestRetention func(tenant string) time.Duration
 	// GetEarliestTime, if not nil, returns the time by which queries hide expired entries.
 	GetEarliestTime func() time.Time
 	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.
@@ -139,6 +141,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
 		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects, RecheckMetrics: c.metrics.compacted, RefusalCounter: c.metrics.refusedOffers,
 		ListOwners: c.listWorkers, SendOffer: c.sendOffer, RoundDurations: c.metrics.roundDurations, Logger: config.Logger, Memory: config.Memory,
+		PackInterval: config.PackInterval, GetShortestRetention: config.GetShortestRetention,
 		RoundInterval: min(cmp.Or(config.RoundInterval, config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
 	}
 	if config.Cluster != nil {

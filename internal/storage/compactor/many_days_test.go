@@ -33,15 +33,19 @@ func TestRoundOverManyDaysWritesOneObjectForEachDay(t *testing.T) {
 	})
 }
 
-// publishBesideCollections publishes 40 days of entries, with uploads that take uploadDuration each, beside a collection every minute.
-func (f *fixture) publishBesideCollections(uploadDuration time.Duration) error {
-	object := f.flushRecords(1, f.newRecord(push{largeTenant, 2, 100, 40 * day}))
+func (f *fixture) delayUploads(uploadDuration time.Duration) {
 	f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
 		if operation == bucket.OperationPut && strings.HasSuffix(key, ".data") {
 			time.Sleep(uploadDuration)
 		}
 		return apply()
 	})
+}
+
+// publishBesideCollections publishes 40 days of entries, with uploads that take uploadDuration each, beside a collection every minute.
+func (f *fixture) publishBesideCollections(uploadDuration time.Duration) error {
+	object := f.flushRecords(1, f.newRecord(push{largeTenant, 2, 100, 40 * day}))
+	f.delayUploads(uploadDuration)
 	result := make(chan error, 1)
 	go func() { result <- f.flusher.Publish(f.t.Context(), []model.Level0Object{object}) }()
 	for collector := f.newCompactor(); len(result) == 0; time.Sleep(time.Minute) {
@@ -90,5 +94,19 @@ func TestUploadsOfAStoppedWriterAreCollected(t *testing.T) {
 		if keys := listGarbage(); len(keys) != uploadCount {
 			t.Errorf("the collection reported %v, expected %d keys", keys, uploadCount)
 		}
+	})
+}
+
+func TestPublicationOfManySparseDaysUploadsConcurrently(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const dayCount, uploadDuration = 1000, 50 * time.Millisecond
+		object := f.flushRecords(1, f.newRecord(push{"archive", 1, 2 * dayCount, dayCount * day}))
+		f.delayUploads(uploadDuration)
+		startTime := time.Now()
+		requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{object}))
+		if actual, limit := time.Since(startTime), dayCount*uploadDuration/5; actual > limit {
+			t.Errorf("the publication took %v, expected at most %v", actual, limit)
+		}
+		f.requireEntries(1)
 	})
 }

@@ -166,3 +166,15 @@ func TestTenantWithoutDocumentsIsNotTakenForANewOne(t *testing.T) {
 		})
 	}
 }
+
+func TestPackingCommitsATenantWhoseLineExpiresBeforeThePackIsPublished(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		c := f.newCompactorWithConfig(Config{PackInterval: 13 * time.Hour, GetShortestRetention: func(string) time.Duration { return day }})
+		f.packObjects(c, []model.Level0Object{
+			f.flushRecords(1, f.newRecord(push{"expiring", 1, 20, 20 * time.Hour})), f.flushRecords(1, f.newRecord(push{"recent", 1, 20, time.Hour})),
+		}, nil)
+		if expiring, recent := len(f.listObjects("expiring")), len(f.listObjects("recent")); expiring == 0 || recent > 0 {
+			t.Errorf("the tenants expiring and recent have %d and %d objects, expected only the first to have some", expiring, recent)
+		}
+	})
+}

@@ -154,6 +154,9 @@ func (s *scheduler) finishCompletedRemovals(ctx context.Context) {
 	for _, current := range removals {
 		delete(s.isRunning, current.tenantID)
 		if current.err == nil {
+			if s.isRepetitionDue[current.tenantID] {
+				s.config.Logger.Info("repeated the removal for deleted lines that arrived late", "tenant", current.tenantID)
+			}
 			delete(s.retries, current.tenantID)
 			delete(s.isRepetitionDue, current.tenantID)
 		} else {

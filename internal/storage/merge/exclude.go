@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
@@ -13,20 +14,58 @@ import (
 	"ringlog/internal/sched"
 )
 
+// A tenant chooses the filters of its deletions, so their evaluation can take any time, and memory.Compaction serves its waiters in
+// arrival order. A pass therefore evaluates them once, in a scan that holds little memory and gives it up between chunks of blocks.
+const (
+	// scanChunkBytes is the raw size at which a chunk takes no further block.
+	scanChunkBytes = 4 << 20
+	// scanSliceDuration is the time after which a scan starts no further chunk with its reservation.
+	scanSliceDuration = time.Second
+)
+
 // exclusionPass applies exclusions to one section.
 type exclusionPass struct {
-	localMerge
+	*Merger
 	stored     Section
 	exclusions block.Exclusions
-	refs       []block.Ref
-	// excludedCounts has an element for each of refs, and excludedCount is their sum.
-	excludedCounts []int64
-	excludedCount  int64
+	// results has an element for each scanned block, and excludedCount is the sum of their counts.
+	results       []blockResult
+	excludedCount int64
+	isScanned     bool
+}
+
+type blockResult struct {
+	excludedCount int64
+	// keptRows is nil unless the block has both excluded and other entries.
+	keptRows []bool
+}
+
+// exclusionStep is a part of an exclusionPass that holds memory and a CPU slot.
+type exclusionStep struct {
+	localMerge
+	stored Section
+	read   block.ReadFunc
+	refs   []block.Ref
+}
+
+func estimateScanMemory(stored Section) int64 {
+	return estimateInputMemory(Input{stored}, scanChunkBytes)
+}
+
+// GetExclusionConcurrency returns how many of objects one tenant may scan at once, so that half of the memory remains for others.
+func (m *Merger) GetExclusionConcurrency(objects []catalog.Object) int {
+	scanBytes := int64(1)
+	for _, object := range objects {
+		scanBytes = max(scanBytes, estimateScanMemory(Section{Summary: object.Section, IsDense: object.IsDense}))
+	}
+	return int(max(1, min(int64(len(objects)), m.config.Memory.GetMaxBytes(memory.Compaction)/2/scanBytes)))
 }
 
 // CountExcludedEntries counts the entries of stored that exclusions contains.
 func (m *Merger) CountExcludedEntries(ctx context.Context, stored Section, exclusions block.Exclusions) (int64, error) {
-	return m.runExclusionPass(ctx, stored, exclusions, func(*exclusionPass) error { return nil })
+	pass := exclusionPass{Merger: m, stored: stored, exclusions: exclusions}
+	err := pass.scanSection(ctx)
+	return pass.excludedCount, err
 }
 
 // RemoveExcludedEntries counts the entries of object that exclusions contains. If there is one, it uploads the others as at most
@@ -38,105 +77,139 @@ func (m *Merger) RemoveExcludedEntries(ctx context.Context, transaction *catalog
 		return nil, object.Section.EntryCount, nil
 	}
 	stored := Section{Key: object.Key(), Summary: object.Section, IsDense: object.IsDense}
-	excludedCount, err = m.runExclusionPass(ctx, stored, exclusions, func(pass *exclusionPass) error {
-		writer, err := pass.writeRemainingEntries(ctx)
+	pass := exclusionPass{Merger: m, stored: stored, exclusions: exclusions}
+	if err := pass.scanSection(ctx); err != nil || pass.excludedCount == 0 {
+		return nil, 0, err
+	}
+	excludedCount = pass.excludedCount
+	mergeBytes := m.budget.allocateMerge([]Input{{stored}}, m.budget.GetWriterOptions(stored.IsDense), 1).totalBytes
+	err = pass.runStep(ctx, mergeBytes+stored.Summary.Length, func(step *exclusionStep) error {
+		writer, err := pass.writeRemainingEntries(ctx, step)
 		if err != nil {
 			return err
 		}
-		pass.newObject = transaction.NewObject
-		_, err = pass.uploadObject(ctx, writer, catalog.Object{
+		step.newObject = transaction.NewObject
+		_, err = step.uploadObject(ctx, writer, catalog.Object{
 			// The new ID has no position in the old sorted run.
 			SortedRun: max(m.environment.Random(), 1), CreatedAt: m.environment.Now().Unix(), PlacementKey: object.PlacementKey,
 			IsSealed: object.IsSealed, IsChecked: object.IsChecked, IsJoined: object.IsJoined,
 			HasEarlierCopies: object.HasEarlierCopies, IsPublishedOnTime: object.IsPublishedOnTime,
 		})
-		remaining = pass.output.Objects
+		remaining = step.output.Objects
 		return err
 	})
 	entryCount := excludedCount
 	for _, written := range remaining {
 		entryCount += written.Section.EntryCount
 	}
-	if err == nil && excludedCount > 0 && entryCount != object.Section.EntryCount {
+	if err == nil && entryCount != object.Section.EntryCount {
 		err = fmt.Errorf("object %s has %d entries, but %d were kept or excluded", object.Key(), object.Section.EntryCount, entryCount)
 	}
 	return remaining, excludedCount, err
 }
 
-// runExclusionPass calls rewrite, with memory and a CPU slot, if stored has an excluded entry.
-func (m *Merger) runExclusionPass(ctx context.Context, stored Section, exclusions block.Exclusions, rewrite func(*exclusionPass) error,
-) (excludedCount int64, err error) {
+// runStep reserves up to estimatedBytes and a CPU slot, reads the list of blocks, and calls run, perhaps repeatedly.
+func (p *exclusionPass) runStep(ctx context.Context, estimatedBytes int64, run func(*exclusionStep) error) (err error) {
 	defer recovery.RecoverTo(&err)
-	tenant, maxBytes := stored.Summary.Tenant, m.config.Memory.GetMaxBytes(memory.Compaction)
-	mergeBytes := m.budget.allocateMerge([]Input{{stored}}, m.budget.GetWriterOptions(stored.IsDense), 1).totalBytes
-	request := memory.Request{Class: memory.Compaction, Tenant: tenant, Bytes: min(mergeBytes+stored.Summary.Length, maxBytes)}
-	err = m.config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) (err error) {
+	tenant, maxBytes := p.stored.Summary.Tenant, p.config.Memory.GetMaxBytes(memory.Compaction)
+	request := memory.Request{Class: memory.Compaction, Tenant: tenant, Bytes: min(estimatedBytes, maxBytes)}
+	return p.config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) (err error) {
 		defer reservation.Release()
-		pass := exclusionPass{localMerge: localMerge{Merger: m, memory: newMergeMemory(reservation, request.Bytes, maxBytes)}, stored: stored, exclusions: exclusions}
-		if pass.slot, err = m.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Compaction, Tenant: tenant}); err != nil {
+		step := exclusionStep{localMerge: localMerge{Merger: p.Merger, memory: newMergeMemory(reservation, request.Bytes, maxBytes)}, stored: p.stored}
+		if step.slot, err = p.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Compaction, Tenant: tenant}); err != nil {
 			return err
 		}
-		defer pass.slot.Release()
-		err = pass.scanBlocks(ctx)
-		if excludedCount = pass.excludedCount; err != nil || excludedCount == 0 {
+		defer step.slot.Release()
+		readBucket := NewBucketReader(ctx, p.store.Bucket(), p.stored.Key)
+		step.read = func(offset int64, dst []byte) error {
+			return step.slot.RunBlocking(ctx, func() error { return readBucket(offset, dst) })
+		}
+		if step.stored.Blocks, err = step.stored.readBlocks(step.read); err != nil {
 			return err
 		}
-		return rewrite(&pass)
+		for index := range step.stored.Blocks {
+			step.refs = append(step.refs, block.Ref{Object: p.stored.Key, Info: &step.stored.Blocks[index]})
+		}
+		if err := step.memory.reserveLabels(block.SumKeyBytes(step.stored.Blocks)); err != nil {
+			return err
+		}
+		return run(&step)
 	})
-	return excludedCount, err
 }
 
-// scanBlocks sets p.refs and the counts. It reads the lines only of the blocks with a matching stream.
-func (p *exclusionPass) scanBlocks(ctx context.Context) error {
-	readBucket := NewBucketReader(ctx, p.store.Bucket(), p.stored.Key)
-	read := func(offset int64, dst []byte) error {
-		return p.slot.RunBlocking(ctx, func() error { return readBucket(offset, dst) })
+// scanSection sets p.results and p.excludedCount.
+func (p *exclusionPass) scanSection(ctx context.Context) (err error) {
+	for err == nil && !p.isScanned {
+		err = p.runStep(ctx, estimateScanMemory(p.stored), func(step *exclusionStep) (err error) {
+			deadline := p.environment.MonotonicNow().Add(scanSliceDuration)
+			for isDue := false; err == nil && !isDue && len(p.results) < len(step.refs); {
+				err = p.scanNextChunk(ctx, step)
+				isDue = p.environment.MonotonicNow().After(deadline)
+			}
+			p.isScanned = len(p.results) >= len(step.refs)
+			return err
+		})
 	}
-	blocks, err := p.stored.readBlocks(read)
-	if err != nil {
-		return err
-	}
-	p.stored.Blocks = blocks
-	for index := range blocks {
-		p.refs = append(p.refs, block.Ref{Object: p.stored.Key, Info: &blocks[index]})
-		p.excludedCounts = append(p.excludedCounts, blocks[index].EntryCount)
-		p.excludedCount += blocks[index].EntryCount
-	}
-	if err := p.memory.reserveLabels(block.SumKeyBytes(blocks)); err != nil {
-		return err
+	return err
+}
+
+// scanNextChunk reads the lines only of the blocks with a matching stream.
+func (p *exclusionPass) scanNextChunk(ctx context.Context, step *exclusionStep) error {
+	refs := step.refs[len(p.results):]
+	var results []blockResult
+	for rawBytes := int64(0); len(results) < len(refs) && rawBytes < scanChunkBytes; {
+		info := refs[len(results)].Info
+		results, rawBytes = append(results, blockResult{excludedCount: info.EntryCount}), rawBytes+info.RawBytes
 	}
 	scanner := block.NewScanner(block.ScanOptions{
 		TimeRange: model.AllTime, Exclusions: p.exclusions, SkipLines: true, SkipMetadata: true, SkipIdentity: true, SkipTimes: true,
-		Checkpoint: func() error { return p.slot.Checkpoint(ctx) },
+		Checkpoint: func() error { return step.slot.Checkpoint(ctx) },
 	})
 	defer scanner.Close()
-	return scanner.ScanBlocks(p.refs, block.NewFetchFunc(func(string) block.ReadFunc { return read }), func(rows *block.Rows) error {
+	if err := scanner.ScanBlocks(refs[:len(results)], block.NewFetchFunc(func(string) block.ReadFunc { return step.read }), func(rows *block.Rows) error {
+		result := &results[rows.Block]
 		for _, span := range rows.Spans {
-			p.excludedCounts[rows.Block] -= int64(span.To - span.From)
-			p.excludedCount -= int64(span.To - span.From)
+			result.excludedCount -= int64(span.To - span.From)
+		}
+		if result.excludedCount > 0 {
+			result.keptRows = make([]bool, refs[rows.Block].Info.EntryCount)
+			for _, row := range rows.ListRows(nil) {
+				result.keptRows[row] = true
+			}
 		}
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
+	for _, result := range results {
+		p.results, p.excludedCount = append(p.results, result), p.excludedCount+result.excludedCount
+	}
+	return nil
 }
 
 // writeRemainingEntries copies the unchanged blocks, and encodes the others again. It keeps their order.
-func (p *exclusionPass) writeRemainingEntries(ctx context.Context) (*block.ObjectWriter, error) {
-	if err := p.slot.RunBlocking(ctx, func() error {
-		_, err := p.stored.loadData(ctx, p.store)
+func (p *exclusionPass) writeRemainingEntries(ctx context.Context, step *exclusionStep) (*block.ObjectWriter, error) {
+	if err := step.slot.RunBlocking(ctx, func() error {
+		_, err := step.stored.loadData(ctx, p.store)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	fetch := block.NewFetchFunc(func(string) block.ReadFunc { return block.NewBytesReader(p.stored.Data, p.stored.Summary.Offset) })
+	fetch := block.NewFetchFunc(func(string) block.ReadFunc { return block.NewBytesReader(step.stored.Data, p.stored.Summary.Offset) })
 	writer := block.NewObjectWriter(nil, p.budget.GetWriterOptions(p.stored.IsDense))
-	yield := func() error { return cmp.Or(p.memory.reserveLabels(writer.GetLabelBytes()), p.slot.Checkpoint(ctx)) }
-	for index, ref := range p.refs {
+	yield := func() error {
+		return cmp.Or(step.memory.reserveLabels(writer.GetLabelBytes()), step.slot.Checkpoint(ctx))
+	}
+	for index, ref := range step.refs {
 		var err error
-		if p.excludedCounts[index] == 0 && p.stored.IsDense && ref.Info.Codec == block.CodecShred {
+		if result := p.results[index]; result.excludedCount == 0 && p.stored.IsDense && ref.Info.Codec == block.CodecShred {
 			err = writer.AppendBlock(ref, fetch)
-		} else if p.excludedCounts[index] < ref.Info.EntryCount {
-			source := block.NewRefSource([]block.Ref{ref}, fetch)
-			entries := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime, Exclusions: p.exclusions})
+		} else if result.excludedCount < ref.Info.EntryCount {
+			options := block.ScanOptions{TimeRange: model.AllTime}
+			if result.excludedCount > 0 {
+				options.Exclusions, options.KeptRows = p.exclusions, result.keptRows
+			}
+			entries := block.Merge([]block.Source{block.NewRefSource([]block.Ref{ref}, fetch)}, options)
 			_, err = WriteEntries(writer, entries, 0, yield)
 			entries.Close()
 		}

@@ -27,6 +27,7 @@ type localMerge struct {
 	memory    mergeMemory
 	// lastVerification is Merger.verificationSequence at the start of the merge.
 	lastVerification uint64
+	uploads          uploadBatch
 }
 
 // writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
@@ -71,6 +72,13 @@ func (m *localMerge) writeOutputs(ctx context.Context, tenant string, allocation
 		store: m.store, readAheadBytes: allocation.readAheadBytes, keyRange: m.keyRange, maxKeyBytes: m.budget.KeyBytes,
 		runRead: func(read func() error) error { return m.slot.RunBlocking(ctx, read) },
 	}
+	if err := m.writeObjects(ctx, allocation); err != nil {
+		return err
+	}
+	return m.sendUploadBatch(ctx)
+}
+
+func (m *localMerge) writeObjects(ctx context.Context, allocation mergeAllocation) error {
 	if m.Operation != OperationMerge {
 		return m.copyBlocks(ctx)
 	}
@@ -225,11 +233,5 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	}
 	object.Size = int64(len(data))
 	m.output.Objects = append(m.output.Objects, object)
-	return data, m.slot.RunBlocking(ctx, func() error {
-		err := m.store.Bucket().Put(ctx, object.Key(), data)
-		if err == nil && m.windows != nil && object.IsDense {
-			m.config.CacheObject(object.Key(), data)
-		}
-		return err
-	})
+	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: m.windows != nil && object.IsDense})
 }

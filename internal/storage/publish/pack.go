@@ -110,7 +110,7 @@ func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, is
 		if err := p.environment.RunUntilError(ctx, len(isPacked), maxParallelTenants, func(ctx context.Context, index int) error {
 			sections := group.tenants[index]
 			tenant, partition := sections[0].Summary.Tenant, sections[0].partition
-			if isLeaving[tenant] || group.size > p.budget.GroupBytes || !p.budget.FitsInPack(newInputs(sections)) {
+			if isLeaving[tenant] || group.size > p.budget.GroupBytes || !p.budget.FitsInPack(newInputs(sections)) || p.mayExpireInPack(sections) {
 				return nil
 			}
 			// A failed publication may have committed some sections, and only a commit skips those.
@@ -136,6 +136,15 @@ func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, is
 		}
 	}
 	return committed, packed, p.store.CreateManifests(ctx, newTenants)
+}
+
+// mayExpireInPack takes the sections of one tenant.
+func (p *Publisher) mayExpireInPack(sections []*level0Section) bool {
+	if p.config.GetShortestRetention == nil {
+		return false
+	}
+	cutoff := p.environment.Now().UnixNano() + int64(p.config.PackInterval-p.config.GetShortestRetention(sections[0].Summary.Tenant))
+	return slices.ContainsFunc(sections, func(source *level0Section) bool { return source.Summary.TimeRange.Min < cutoff })
 }
 
 func sumSectionBytes(groups ...tenantGroup) (size int64) {

@@ -35,6 +35,10 @@ type Config struct {
 	Memory        *memory.Manager
 	Collector     *garbage.Collector
 	DeletionDelay time.Duration
+	// GetShortestRetention, if not nil, returns the least period for which a stream of tenant is kept. A tenant is not packed if
+	// one of its entries could expire within PackInterval, since only a compaction removes expired entries.
+	GetShortestRetention func(tenant string) time.Duration
+	PackInterval         time.Duration
 	// Cluster, if not nil, shares the work of PublishAll.
 	Cluster Cluster
 	// ListOwners returns at least one and at most count nodes for a tenant's rounds, in order of preference.

@@ -132,7 +132,8 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 		return err
 	}
 	outcomes := make([]objectOutcome, len(objects))
-	if err := p.Store.Environment().RunUntilError(ctx, len(objects), maxParallelObjects, func(ctx context.Context, index int) error {
+	concurrency := min(maxParallelObjects, p.Merger.GetExclusionConcurrency(objects))
+	if err := p.Store.Environment().RunUntilError(ctx, len(objects), concurrency, func(ctx context.Context, index int) error {
 		outcome := &outcomes[index]
 		outcome.remaining, outcome.excludedCount, outcome.err = p.Merger.RemoveExcludedEntries(ctx, transaction, objects[index], p.exclusions)
 		if outcome.excludedCount > 0 {
