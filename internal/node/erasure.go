@@ -45,7 +45,10 @@ func (n *node) getCacheDirectory() string {
 }
 
 func (s *services) drainPushes(ctx context.Context) error {
-	return s.propagation.EnsureCurrent(ctx)
+	if err := s.propagation.EnsureCurrent(ctx); err != nil {
+		return err
+	}
+	return s.distributor.WaitForRunningPushes(ctx)
 }
 
 func (s *services) deleteTenantInModules(ctx context.Context, tenantID string) (err error) {

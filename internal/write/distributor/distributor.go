@@ -83,6 +83,7 @@ type Distributor struct {
 
 	burstWindow, baselineWindow *admission.Window
 	batcher                     batcher
+	runningPushes               runningPushes
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState

@@ -21,6 +21,7 @@ import (
 // process decodes, admits and stores a push on this node.
 func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection, err error) {
 	defer recovery.RecoverTo(&err)
+	defer d.runningPushes.add()()
 	sizeLimit, err := push.EstimateSize(&j.request)
 	var encoded encodedPush
 	if err == nil {
