@@ -22,5 +22,11 @@ The three searches then took at most 0.09, 0.31 and 0.15 s.
 **Cost.** Only while memory is short: a heavy query's task can lose 250 ms of work, and a search's task 3 s. Tasks can hold up to 16% more of the
 budget, from unused reserves. No message has changed: a worker recognizes a young heavy query by its late priority.
 
+**What remains (open).** With 6 costly log searches of each of 16 tenants, which are not classified as heavy, another tenant's search took at most 2.4 s,
+but that of one of the 16 took up to 29 s. Each of its older searches precedes it for 500 ms of CPU time, at a sixteenth of a core.
+An attempt let a long search precede only those younger than 1 s, and served a tenant's newest task first with preemptible memory. That still left
+14 s, and its effect on an overload of ordinary searches was not measured, so it was not kept.
+`TestShortSearchOvertakesItsTenantsCostlySearchesAmongManyTenants` is expected to fail.
+
 **Tests.** `TestShortTaskDoesNotWaitForLongOnes`, `TestSmallTasksOfManyTenantsDoNotStarveALargeOne`, `TestSearchDoesNotWaitForTheMemoryOfLongTasks`
 and `TestHeavyQueriesOfManyTenantsLeaveMemoryForSearches`.
