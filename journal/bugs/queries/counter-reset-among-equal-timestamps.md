@@ -10,6 +10,7 @@ cluster version 2 on. Until `finalize-upgrade`, the order is still by value.
 
 **Cost.** A sample takes 48 bytes of memory instead of 16. Like the other functions that depend on order, `rate_counter` lists the
 fingerprints of all its entries and caches no aggregates, since a subtracted copy cannot restore the order of the first one.
+Over 500,000 compacted lines on three busy cores, ten uncached queries took 0.24 to 0.54 s, and 0.26 to 0.45 s on `b4d8a7ee`.
 
 **Failed attempt.** Sorting each pane alone is wrong: the two panes that all windows share interleave. `TestRangeQueryEqualsInstantQueriesHoweverSplit` showed that.
 
