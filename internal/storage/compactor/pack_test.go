@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 )
@@ -176,5 +177,24 @@ func TestPackingCommitsATenantWhoseLineExpiresBeforeThePackIsPublished(t *testin
 		if expiring, recent := len(f.listObjects("expiring")), len(f.listObjects("recent")); expiring == 0 || recent > 0 {
 			t.Errorf("the tenants expiring and recent have %d and %d objects, expected only the first to have some", expiring, recent)
 		}
+	})
+}
+
+func TestShorterRetentionRemovesPackedLines(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.retention = 30 * day
+		c := f.newCompactorWithConfig(Config{PackInterval: 13 * time.Hour, GetShortestRetention: func(string) time.Duration { return f.retention }})
+		packs := f.packObjects(c, []model.Level0Object{f.flushRecords(1, f.newRecord(push{"acme", 1, 20, 10 * day}))}, nil)
+		f.retention = day
+		for range 4 {
+			time.Sleep(DefaultCompactionInterval)
+			requireNoError(t, errors.Join(c.Maintain(t.Context()), c.DeleteDueObjects(t.Context())))
+		}
+		knownbug.Expect(t, "A shorter retention reaches packs late", func() error {
+			if slices.Contains(f.listKeys("level0/"), catalog.Level0Key(1, packs[0].ID)) {
+				return errors.New("the pack with the expired lines remains after 4 compaction intervals")
+			}
+			return nil
+		})
 	})
 }
