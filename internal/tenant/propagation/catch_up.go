@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// catchUpTimeout bounds one catch-up. A request may wait for two, and agents give up after 10 s.
+	// catchUpTimeout bounds the attempts of one catch-up.
 	catchUpTimeout = 4 * time.Second
+	// ensureCurrentTimeout bounds a request's wait for the running catch-up and its own. A query must get its 503 within 6 s.
+	ensureCurrentTimeout = 5500 * time.Millisecond
 	// firstVoteHedgeDelay is how long the last voters may take before their partition's third replica is asked. It bounds the
 	// latency that one slow replica adds, and makes the faster replica the next voter.
 	firstVoteHedgeDelay = 2 * time.Millisecond
@@ -28,9 +30,20 @@ const (
 	remoteQuorumUseCount = 256
 )
 
+var errEnsureCurrentTimeout = newIsolationError(fmt.Errorf("no confirmation within %v", ensureCurrentTimeout))
+
+func newIsolationError(cause error) error {
+	return status.Errorf(status.Unavailable, "this node cannot confirm its tokens and settings, "+
+		"since it reaches neither a quorum of any partition nor the bucket (%w)", cause)
+}
+
 // EnsureCurrent returns once lookups see every change that was confirmed before the call. It fails with
 // status.Unavailable if this node reaches neither a quorum of any partition nor the bucket.
-func (s *Service) EnsureCurrent(ctx context.Context) error { return s.catchUps.WaitForRun(ctx) }
+func (s *Service) EnsureCurrent(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, ensureCurrentTimeout, errEnsureCurrentTimeout)
+	defer cancel()
+	return s.catchUps.WaitForRun(ctx)
+}
 
 // catchUp precedes every request, so its usual case, a quorum with no newer version, starts no goroutine.
 func (s *Service) catchUp() error {
@@ -45,8 +58,7 @@ func (s *Service) catchUp() error {
 	defer cancel()
 	attempts := []attempt{s.catchUpWithQuorum, s.config.Settings.CatchUpWithBucket, s.retryQuorum}
 	if err := runHedged(ctx, slices.Values(attempts), initialCount, sourceHedgeDelay); err != nil {
-		return status.Errorf(status.Unavailable, "this node cannot confirm its tokens and settings, "+
-			"since it reaches neither a quorum of any partition nor the bucket (%w)", err)
+		return newIsolationError(err)
 	}
 	return nil
 }
