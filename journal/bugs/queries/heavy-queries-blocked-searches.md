@@ -15,12 +15,13 @@ are granted by tenant, and cover one busy tenant. The queue served the tenant th
 - These classes serve tenants by what they hold and for how long they have held, whatever the size of the request.
 - By reading, some hundred heavy queries also fill the class of compiled queries. They now get 429 once half of its protected part is in use.
 
-The three searches then took at most 0.09, 0.31 and 0.15 s.
+The three searches then took at most 0.33, 0.39 and 0.15 s, in two runs.
 
 **Not built.** A cap on the memory of heavy tasks would miss costly searches, which nothing classifies, and lower the concurrency of heavy queries.
 
 **Cost.** Only while memory is short: a heavy query's task can lose 250 ms of work, and a search's task 3 s. Tasks can hold up to 16% more of the
 budget, from unused reserves. No message has changed: a worker recognizes a young heavy query by its late priority.
+In one run of 80 s, 16 tenants with 6 heavy queries each got 505 answers instead of 553.
 
 **What remains (open).** With 6 costly log searches of each of 16 tenants, which are not classified as heavy, another tenant's search took at most 2.4 s,
 but that of one of the 16 took up to 29 s. Each of its older searches precedes it for 500 ms of CPU time, at a sixteenth of a core.
