@@ -87,7 +87,9 @@ func formatRsyslogOutput(settings string) string {
 }
 
 // rsyslogOutputWithIDs is the action of docs/json-inputs.md.
-var rsyslogOutputWithIDs = `template(name="id" type="string" string="%uuid%")` + "\n" + formatRsyslogOutput(`bulkmode="on" dynbulkid="on" bulkid="id" maxbytes="8m"`)
+var rsyslogOutputWithIDs = `main_queue(queue.dequeueBatchSize="32")
+template(name="id" type="string" string="%uuid%")
+` + formatRsyslogOutput(`bulkmode="on" dynbulkid="on" bulkid="id"`)
 
 var agentCases = []struct {
 	// tenant also names the case.
