@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +33,7 @@ func (f importFixture) newClient(tenant string) *client.Client {
 func (f importFixture) exportRange(tenant, selector string, start, end int64) string {
 	var output bytes.Buffer
 	_, err := migration.Export{
-		Server: f.newClient(tenant), Source: tenant, ReportProgress: func(migration.Progress) {},
+		Server: f.newClient(tenant), Source: f.url + " " + tenant, ReportProgress: func(migration.Progress) {},
 		Query: client.Query{Expression: selector, Start: baseTime.UnixNano() + start, End: baseTime.UnixNano() + end},
 	}.WriteStream(f.Context(), &output)
 	requireNoError(f.T, err)
@@ -120,4 +121,48 @@ func TestImportKeepsEqualLinesOfTwoSources(t *testing.T) {
 		t.Errorf("the import has the error %v; expected a report of the equal line", err)
 	}
 	requireEqual(t, 2, strings.Count(f.exportAll("both"), "health check passed"))
+}
+
+func TestImportsOfExportsByLevelStoreEachLineOnce(t *testing.T) {
+	t.Parallel()
+	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	levels := []string{"error", "unknown", "info"}
+	var batch client.Batch
+	batch.StartStream([]byte(`{app="a"}`))
+	for _, level := range slices.Concat(levels, levels) {
+		batch.AddEntry(baseTime.UnixNano(), []byte("request finished"), model.Label{Name: model.DetectedLevelLabel, Value: level})
+	}
+	requireNoError(t, f.newClient("source").Push(t.Context(), batch.Encode(), ""))
+	for index, level := range levels {
+		f.requireImport("parts", f.exportRange("source", fmt.Sprintf(`{app="a"} | detected_level=%q`, level), 0, importedDuration))
+		requireEqual(t, 2*(index+1), strings.Count(f.exportAll("parts"), "request finished"))
+	}
+	f.requireImport("whole", f.exportAll("source"))
+	f.requireImport("whole", f.exportRange("source", `{app="a"} | detected_level="info"`, 0, importedDuration))
+}
+
+func TestImportOfAWholeMillisecondOfAFineClockStoresItOnce(t *testing.T) {
+	t.Parallel()
+	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	var batch client.Batch
+	batch.StartStream([]byte(`{app="a"}`))
+	batch.AddEntry(baseTime.UnixNano()+1000, []byte("fine"))
+	batch.AddEntry(baseTime.UnixNano()+2e6, []byte("whole"))
+	body := batch.Encode()
+	for _, tenant := range []string{"source", "with-agent"} {
+		requireNoError(t, f.newClient(tenant).Push(t.Context(), body, ""))
+	}
+	f.requireImport("with-agent", f.exportAll("source"))
+	f.requireImport("overlap", f.exportAll("source"))
+	f.requireImport("overlap", f.exportRange("source", `{app="a"}`, 1e6, importedDuration))
+}
+
+func TestExportsOfOneTenantHaveOneSourceWhateverTheirURLAndToken(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	cluster.getClient(t, 0, "source").pushProtobufAt(baseTime, `{app="a"}`, "health check passed")
+	for _, node := range cluster.Nodes {
+		f := importFixture{t, node.HTTPURL}
+		f.requireImport("target", f.exportAll("source"))
+	}
 }

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -9,27 +10,37 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxConnections limits the connections of one pool to one endpoint, including those being dialed. Further requests
+// MaxConnections limits the connections of one pool to one endpoint, including those being dialed. Further requests
 // wait for a connection. It leaves room beside the 128 reads of the querier, and beside the 128 uploads of a publication.
-const maxConnections = 192
+const MaxConnections = 192
 
-// pooledTransport has a separate connection pool for range reads, so that flushes, manifests and the ring never wait
-// for a connection that a query holds.
-type pooledTransport struct{ ranges, others *http.Transport }
+// pooledTransport has separate connection pools for range reads and for pushes, so that flushes, manifests and the ring never wait
+// for a connection that a query or a push holds.
+type pooledTransport struct{ ranges, pushes, others *http.Transport }
+
+type pushPoolKey struct{}
+
+// WithPushConnections returns a context whose requests use the connection pool for pushes.
+func WithPushConnections(ctx context.Context) context.Context {
+	return context.WithValue(ctx, pushPoolKey{}, true)
+}
 
 func newPooledTransport(now func() time.Time, endpointCount int) pooledTransport {
-	// Both pools together take at most a quarter of the process's file descriptors.
-	connectionCount := maxConnections
+	// The pools together take at most a quarter of the process's file descriptors.
+	connectionCount := MaxConnections
 	var fileLimit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &fileLimit) == nil {
-		connectionCount = int(max(1, min(maxConnections, fileLimit.Cur/8/uint64(endpointCount))))
+		connectionCount = int(max(1, min(MaxConnections, fileLimit.Cur/12/uint64(endpointCount))))
 	}
-	return pooledTransport{newConnectionPool(now, connectionCount), newConnectionPool(now, connectionCount)}
+	return pooledTransport{newConnectionPool(now, connectionCount), newConnectionPool(now, connectionCount), newConnectionPool(now, connectionCount)}
 }
 
 func (t pooledTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Header.Get("Range") != "" {
 		return t.ranges.RoundTrip(request)
+	}
+	if request.Context().Value(pushPoolKey{}) != nil {
+		return t.pushes.RoundTrip(request)
 	}
 	return t.others.RoundTrip(request)
 }

@@ -18,7 +18,7 @@ type Entry struct {
 	Metadata  Metadata
 	// Origin is 0 if the push has no Idempotency-Key, some timestamp of the run has sub-millisecond digits, and no other
 	// entry of the run has this Timestamp. Otherwise it is the hash of the push's content and key. ExemptFromExpiry changes it.
-	// An import has its own rule, in package push.
+	// An import has its own rules for this and for Occurrence, in package push.
 	Origin uint64
 	// Arrival is when a distributor received the push, in Unix microseconds. All entries of a push share it.
 	Arrival int64

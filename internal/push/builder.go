@@ -28,7 +28,7 @@ type builder struct {
 	acceptsMissingTimestamp bool
 	// defaultTimestamp is that of the entries without one. reset keeps it.
 	defaultTimestamp int64
-	isImport         bool
+	isImport, hasKey bool
 	// hasEntryIDs is set if the metadata of every entry has an ID that the client chose.
 	hasEntryIDs bool
 
@@ -91,7 +91,7 @@ func (b *builder) reset(request *Request, limits Limits, sizeLimit int) {
 	}
 	*b = builder{
 		limits: limits, sizeLimit: sizeLimit, storageLimit: sizeLimit, arrival: request.Arrival,
-		defaultTimestamp: b.defaultTimestamp, isImport: request.Format == LokiImport,
+		defaultTimestamp: b.defaultTimestamp, isImport: request.Format == LokiImport, hasKey: request.KeyHash != 0,
 		validRange: model.TimeRange{Min: max(earliest-int64(limits.Retention), 0), Max: latest + int64(MaxFutureSkew)},
 		storage:    b.storage[:0], scratch: b.scratch[:0], labels: b.labels[:0], pairs: b.pairs[:0], sparePairs: b.sparePairs,
 		streams: b.streams[:0], entries: b.entries[:0], runBuffers: b.runBuffers, layouts: b.layouts,
@@ -178,9 +178,11 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	if len(b.entries) == cap(b.entries) {
 		b.entries = growEntries(b.entries)
 	}
-	origin := getLevelOrigin(&b.stream, &metadata, line)
-	if origin != 0 && b.isImport && isDetectedLevel(&b.stream, metadata, line) {
-		origin = 0
+	var origin uint64
+	if b.isImport {
+		origin = b.getImportLevelOrigin(&metadata, line)
+	} else {
+		origin = getLevelOrigin(&b.stream, &metadata, line)
 	}
 	b.entries = append(b.entries, model.Entry{Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level, Origin: origin})
 	b.streams[len(b.streams)-1].end = int32(len(b.entries))

@@ -10,7 +10,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/model"
+	"ringlog/internal/version"
 )
+
+// IdentityFeature covers the reference limits, plausibleTimestamps and Batch.UntimedHash. Without it, a push gets the identities
+// that the nodes of the previous release give to its other attempts.
+var IdentityFeature = version.Feature{Name: "the identity that is independent of limits and arrival times", Version: 2}
 
 // runBuffers is the memory that buildRuns reuses.
 type runBuffers struct {
@@ -29,12 +34,12 @@ func (b *builder) buildRuns(request *Request, contentHash uint64) []model.Run {
 	if b.isImport {
 		b.assignImportOrigins(request.KeyHash)
 	} else {
-		b.assignOrigins(request.KeyHash, contentHash)
+		b.assignOrigins(request, contentHash)
 	}
 	if b.batch.Rejection.EntryCount > 0 {
 		b.removeRejectedEntries()
 	}
-	b.fillMissingTimestamps(request.KeyHash)
+	b.fillMissingTimestamps(request)
 	return b.runs
 }
 
@@ -46,22 +51,22 @@ func (b *builder) sortRuns() {
 	}
 }
 
-// assignOrigins replaces the result of getLevelOrigin by the content hash where that is needed. keyHash is 0 for a push
-// without an idempotency key. origin is the content hash, or 0 if it is that of b.runs.
+// assignOrigins replaces the result of getLevelOrigin by the content hash where that is needed. origin is the content hash, or 0 if it
+// is that of b.runs.
 //
 // The origin 0 makes equal entries of different pushes one entry. That is safe only if the client's clock tells its
 // events apart: it has sub-millisecond digits, and has not given this timestamp to another entry of the run. A key never
 // replaces the content, since some clients send the same key with every push. IDs distinguish events with any clock.
-func (b *builder) assignOrigins(keyHash, origin uint64) {
+func (b *builder) assignOrigins(request *Request, origin uint64) {
 	if b.hasEntryIDs {
 		return
 	}
 	for _, run := range b.runs {
 		entries := run.Entries
-		hasFineTimestamp := keyHash == 0 && slices.ContainsFunc(entries, hasSubMillisecondDigits)
+		hasFineTimestamp := request.KeyHash == 0 && slices.ContainsFunc(entries, hasSubMillisecondDigits)
 		// The digits of an unset time, or of one in the wrong unit, say nothing about the clock of the plausible timestamps.
 		hasFineClock := hasFineTimestamp && slices.ContainsFunc(entries, func(entry model.Entry) bool {
-			return plausibleTimestamps.Contains(entry.Timestamp) && hasSubMillisecondDigits(entry)
+			return request.UsesEarlierIdentity || plausibleTimestamps.Contains(entry.Timestamp) && hasSubMillisecondDigits(entry)
 		})
 		for i := range entries {
 			needsOrigin := !hasFineClock && (!hasFineTimestamp || plausibleTimestamps.Contains(entries[i].Timestamp))
@@ -70,7 +75,7 @@ func (b *builder) assignOrigins(keyHash, origin uint64) {
 				continue
 			}
 			if origin == 0 {
-				origin = b.hashContent(keyHash)
+				origin = b.hashContent(request.KeyHash)
 			}
 			entries[i].Origin = origin
 		}
@@ -85,7 +90,7 @@ var plausibleTimestamps = model.TimeRange{Min: minPlausibleTimestamp, Max: int64
 const missingTimestamp = 0
 
 // fillMissingTimestamps replaces missingTimestamp with b.defaultTimestamp, and sets Batch.UntimedHash.
-func (b *builder) fillMissingTimestamps(keyHash uint64) {
+func (b *builder) fillMissingTimestamps(request *Request) {
 	if !b.acceptsMissingTimestamp {
 		return
 	}
@@ -95,7 +100,7 @@ func (b *builder) fillMissingTimestamps(keyHash uint64) {
 			run.Entries[missingCount].Timestamp = b.defaultTimestamp
 		}
 		if missingCount > 0 {
-			if keyHash != 0 {
+			if request.KeyHash != 0 && !request.UsesEarlierIdentity {
 				b.batch.UntimedHash = run.Entries[0].Origin
 			}
 			sortByTimestamp(run.Entries)
@@ -182,11 +187,15 @@ func (b *builder) numberOccurrences(entries []model.Entry) {
 	for i := range entries {
 		b.indexes = append(b.indexes, int32(i))
 	}
+	compare := compareContent
+	if b.isImport {
+		compare = compareImportedContent
+	}
 	slices.SortFunc(b.indexes, func(x, y int32) int {
-		return cmp.Or(compareContent(&entries[x], &entries[y]), cmp.Compare(x, y))
+		return cmp.Or(compare(&entries[x], &entries[y]), cmp.Compare(x, y))
 	})
 	for i := 1; i < len(b.indexes); i++ {
-		if previous, entry := &entries[b.indexes[i-1]], &entries[b.indexes[i]]; compareContent(previous, entry) == 0 {
+		if previous, entry := &entries[b.indexes[i-1]], &entries[b.indexes[i]]; compare(previous, entry) == 0 {
 			entry.Occurrence = previous.Occurrence + 1
 		}
 	}

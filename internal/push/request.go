@@ -102,6 +102,8 @@ type Request struct {
 	Body    []byte
 	// Mapping may be nil.
 	Mapping *Mapping
+	// UsesEarlierIdentity is set unless IdentityFeature was active on the node that received the push from the client.
+	UsesEarlierIdentity bool
 }
 
 // ParseLokiHeaders returns the format and encoding that a Loki push declares.

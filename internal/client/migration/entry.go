@@ -2,8 +2,10 @@ package migration
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,6 +26,8 @@ type importedEntry struct {
 	metadata  model.Labels
 	// hash is the result of hashEntry.
 	hash uint64
+	// level is the result of findLevel.
+	level model.Level
 	// sectionIndex is that of importRun.
 	sectionIndex int
 }
@@ -41,7 +45,23 @@ func newImportedEntry(parsed row, previousStream *importedStream, sectionIndex i
 			metadata[index].Name = name
 		}
 	}
-	return importedEntry{stream, parsed.timestamp, bytes.Clone(parsed.line), metadata, hashEntry(string(parsed.line), metadata), sectionIndex}
+	return importedEntry{stream, parsed.timestamp, bytes.Clone(parsed.line), metadata, hashEntry(string(parsed.line), metadata), findLevel(metadata), sectionIndex}
+}
+
+func (e importedEntry) hasFineTimestamp() bool { return e.timestamp%int64(time.Millisecond) != 0 }
+
+func (e importedEntry) getTieKey() tieKey { return tieKey{e.stream.hash, e.timestamp} }
+
+// noLevel stands for a level that is absent, or that the server would replace.
+const noLevel = model.LevelCount
+
+func findLevel(metadata model.Labels) model.Level {
+	name := cmp.Or(metadata.Get(model.DetectedLevelLabel), metadata.Get(model.DetectedLevelLabel+model.CollisionSuffix))
+	level := model.LevelUnknown
+	for level < noLevel && level.String() != name {
+		level++
+	}
+	return level
 }
 
 // hashLabels omits the label omittedName, and the empty labels, which the server removes.

@@ -31,19 +31,24 @@ type Export struct {
 	ReportProgress    func(Progress)
 }
 
-func (e Export) buildHeader() (header, error) {
+func (e Export) buildHeader(ctx context.Context) (header, error) {
 	expression, err := logql.ParseSelectingQuery(e.Query.Expression)
 	if err != nil {
 		return header{}, fmt.Errorf("cannot export: %w", err)
 	}
 	// Source may be a token, so the hash is too short to test guesses of it.
 	source := fmt.Sprintf("%.3x", sha256.Sum256([]byte(e.Source)))
-	return header{formatVersion, selection{source, expression, e.Range}, time.Unix(0, e.Query.Start).UTC(), time.Unix(0, e.Query.End).UTC()}, nil
+	built := header{
+		Version: formatVersion, selection: selection{source, expression, e.Range},
+		Start: time.Unix(0, e.Query.Start).UTC(), End: time.Unix(0, e.Query.End).UTC(),
+	}
+	err = built.describeSource(ctx, e.Server)
+	return built, err
 }
 
 // WriteStream writes the export to output, and returns the number of lines.
 func (e Export) WriteStream(ctx context.Context, output io.Writer) (lineCount int64, _ error) {
-	begun, err := e.buildHeader()
+	begun, err := e.buildHeader(ctx)
 	if err != nil {
 		return 0, err
 	}

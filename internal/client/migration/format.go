@@ -41,8 +41,10 @@ type selection struct {
 type header struct {
 	Version int `json:"version"`
 	selection
-	Start time.Time `json:"start"`
-	End   time.Time `json:"end"`
+	// TenantHash identifies a Ringlog cluster and its tenant, whatever the URL and the token. It is empty for other servers.
+	TenantHash string    `json:"tenantHash,omitempty"`
+	Start      time.Time `json:"start"`
+	End        time.Time `json:"end"`
 }
 
 // row is a header, a trailer or an entry.

@@ -177,13 +177,14 @@ func (r *importRun) pushBatch(ctx context.Context, next *importedEntry) error {
 		return nil
 	}
 	var requests []client.Request
-	if r.hasImportIdentities() {
-		requests = r.encoder.encodeImportPushes(r.batch, r.export.Source)
-	} else {
-		requests = append(requests, r.encoder.encodeLokiPush(r.batch))
-	}
-	if r.lastNumber < r.FirstRowNumber {
-		requests = nil
+	isSkipped := r.lastNumber < r.FirstRowNumber
+	if !r.hasImportIdentities() {
+		// The encoder needs the skipped batches too.
+		if request := r.encoder.encodeLokiPush(r.batch); !isSkipped {
+			requests = append(requests, request)
+		}
+	} else if !isSkipped {
+		requests = r.encoder.encodeImportPushes(r.verifier.omitAgentEntries(ctx, r.batch), cmp.Or(r.export.TenantHash, r.export.Source))
 	}
 	for _, request := range requests {
 		if err := r.sendPush(ctx, request); err != nil {
@@ -205,7 +206,8 @@ func (r *importRun) sendPush(ctx context.Context, request client.Request) error 
 	if err == nil {
 		return nil
 	} else if status.GetCode(err) == status.NotFound {
-		return fmt.Errorf("POST %s: %w; the server may have an earlier release than this command", request.Path, err)
+		return fmt.Errorf("POST %s: %w; a node has an earlier release than this command, or a proxy does not pass that path: "+
+			"upgrade all nodes, or add the path to the proxy", request.Path, err)
 	}
 	match := rejectionPattern.FindStringSubmatch(err.Error())
 	if match == nil {

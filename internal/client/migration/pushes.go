@@ -3,7 +3,6 @@ package migration
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"ringlog/internal/client"
 	"ringlog/internal/model"
@@ -57,23 +56,22 @@ type importPush struct {
 	byteCount int
 }
 
-// encodeImportPushes is for a sorted batch that has all rows of its timestamps. source is that of the export's header.
+// encodeImportPushes is for a sorted batch that has all rows of its timestamps. source is from the export's header.
 //
 // An entry's identity is its content, its key, and its occurrence among the entries of its stream and timestamp, which therefore
-// share a push. So it does not depend on the other rows, and overlapping exports repeat nothing. A stream with a fine clock has no
-// key, like the entries that an agent has sent. The others have that of source, since equal lines of two sources are two events.
+// share a push. So it does not depend on the other rows, and overlapping exports repeat nothing. An entry with a fine timestamp has no
+// key, like those that an agent has sent. The others have that of source, since equal lines of two sources are two events.
 // If the entries of a stream and timestamp exceed a push, each later part has its own key.
 func (p *pushEncoder) encodeImportPushes(batch []importedEntry, source string) (requests []client.Request) {
 	// pushesByPart holds the pushes of each index of a part. The order of their arrivals is the order of the parts.
 	var pushesByPart [][]*importPush
 	lastPushes := map[string]*importPush{}
 	for _, run := range groupByStream(batch) {
-		hasFineClock := slices.ContainsFunc(run, func(entry importedEntry) bool { return entry.timestamp%int64(time.Millisecond) != 0 })
 		labelBytes := len(run[0].stream.labels.String())
 		for partIndex := 0; len(run) > 0; partIndex++ {
 			count, byteCount := measurePart(run)
 			var key string
-			if !hasFineClock || partIndex > 0 {
+			if !run[0].hasFineTimestamp() || partIndex > 0 {
 				key = fmt.Sprintf("import-%s-%d", source, partIndex)
 			}
 			if partIndex == len(pushesByPart) {

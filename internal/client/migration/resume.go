@@ -21,7 +21,7 @@ const partialSuffix = ".partial"
 // WriteFile writes the export to a new file, which gets the name path when it is complete, and returns the number of lines. It
 // continues the file of an interrupted call.
 func (e Export) WriteFile(ctx context.Context, path string) (lineCount int64, _ error) {
-	begun, err := e.buildHeader()
+	begun, err := e.buildHeader(ctx)
 	if err != nil {
 		return 0, err
 	}

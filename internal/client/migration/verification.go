@@ -42,7 +42,18 @@ type tieKey struct {
 }
 
 // tie holds the hashes of the entries with one tieKey, in their order.
-type tie struct{ expected, actual []uint64 }
+type tie struct {
+	expected, actual []uint64
+	// ignoresLevels is set if an entry of the input has noLevel. Otherwise the hashes include the levels.
+	ignoresLevels bool
+}
+
+func (t *tie) addLevelToHash(hash uint64, level model.Level) uint64 {
+	if t.ignoresLevels {
+		return hash
+	}
+	return hash + uint64(level)
+}
 
 func (v *verifier) getError() error {
 	if v.queryError != nil {
@@ -95,22 +106,58 @@ func (v *verifier) verifyBatch(ctx context.Context, batch []importedEntry, next 
 	v.pending = slices.Delete(v.pending, 0, end)
 }
 
-func (v *verifier) verifyEntries(ctx context.Context, entries []importedEntry) error {
+// omitAgentEntries returns batch without the stored entries that have a whole millisecond in a stream with a fine clock. An agent's
+// push gives those the identity of a fine clock, but an import, whose identities must not depend on other rows, does not.
+func (v *verifier) omitAgentEntries(ctx context.Context, batch []importedEntry) []importedEntry {
+	hasFineClock := map[uint64]bool{}
+	for _, entry := range batch {
+		hasFineClock[entry.stream.hash] = hasFineClock[entry.stream.hash] || entry.hasFineTimestamp()
+	}
+	var candidates []importedEntry
+	for _, entry := range batch {
+		if !entry.hasFineTimestamp() && hasFineClock[entry.stream.hash] {
+			candidates = append(candidates, entry)
+		}
+	}
+	if v.isStopped || len(candidates) == 0 {
+		return batch
+	}
+	ties, err := v.readTies(ctx, candidates)
+	if err != nil {
+		return batch // The verification reports a lasting error, and repeated lines.
+	}
+	return slices.DeleteFunc(slices.Clone(batch), func(entry importedEntry) bool {
+		stored := ties[entry.getTieKey()]
+		return stored != nil && slices.Equal(stored.expected, stored.actual)
+	})
+}
+
+// readTies returns the ties of entries, with the stored entries.
+func (v *verifier) readTies(ctx context.Context, entries []importedEntry) (map[tieKey]*tie, error) {
 	ties := map[tieKey]*tie{}
 	for _, entry := range entries {
-		key := tieKey{entry.stream.hash, entry.timestamp}
+		key := entry.getTieKey()
 		if ties[key] == nil {
 			ties[key] = new(tie)
 		}
-		ties[key].expected = append(ties[key].expected, entry.hash)
+		ties[key].ignoresLevels = ties[key].ignoresLevels || entry.level == noLevel
 	}
-	v.entryCount += int64(len(entries))
+	for _, entry := range entries {
+		found := ties[entry.getTieKey()]
+		found.expected = append(found.expected, found.addLevelToHash(entry.hash, entry.level))
+	}
 	timeRange := getTimeRange(entries)
-	if err := v.readRange(ctx, formatCommonSelector(entries), timeRange.Min, timeRange.Max+1, ties); err != nil {
+	return ties, v.readRange(ctx, formatCommonSelector(entries), timeRange.Min, timeRange.Max+1, ties)
+}
+
+func (v *verifier) verifyEntries(ctx context.Context, entries []importedEntry) error {
+	v.entryCount += int64(len(entries))
+	ties, err := v.readTies(ctx, entries)
+	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		key := tieKey{entry.stream.hash, entry.timestamp}
+		key := entry.getTieKey()
 		if compared := ties[key]; compared != nil && v.countDifferences(compared) > 0 && v.firstDifference == "" {
 			v.firstDifference = fmt.Sprintf("the stream %.1000s at %s", entry.stream.labels, formatTime(entry.timestamp))
 		}
@@ -174,7 +221,7 @@ func (v *verifier) addStoredEntries(entries []client.Entry, ties map[tieKey]*tie
 			}
 			fields = entry.Fields
 		}
-		found.actual = append(found.actual, hashEntry(entry.Line, metadata))
+		found.actual = append(found.actual, found.addLevelToHash(hashEntry(entry.Line, metadata), findLevel(metadata)))
 	}
 	return nil
 }

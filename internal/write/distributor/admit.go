@@ -90,15 +90,20 @@ func (j *pushJob) recordExpansion(rawBytes int64) {
 	j.state.expansion = expansion{j.getBodyType(), float64(rawBytes) / float64(j.bodyBytes), rawBytes}
 }
 
-// routeInWindow is route within the node's flow control.
-func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admission.Burst) (push.Rejection, error) {
-	window, request := d.baselineWindow, admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes}
-	if burst.IsActive {
-		window = d.burstWindow
-	}
+func (j *pushJob) newWindowRequest(burst admission.Burst) admission.WindowRequest {
+	request := admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes}
 	// A few pushes are many times the baseline of a small tenant, which must not wait behind those that may be refused.
 	if burst.IsAboveBaseline {
 		request.Priority, request.IsExcess = burst.BaselineMultiple, true
+	}
+	return request
+}
+
+// routeInWindow is route within the node's flow control.
+func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admission.Burst) (push.Rejection, error) {
+	window, request := d.baselineWindow, j.newWindowRequest(burst)
+	if burst.IsActive {
+		window = d.burstWindow
 	}
 	if !window.Acquire(ctx, request, maxWindowWait) {
 		return push.Rejection{}, d.refuseOverload(j, burst)

@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/admission"
 )
@@ -63,6 +64,8 @@ type Config struct {
 	CheckOwnerUnchanged func(tenant string, settingsVersion uint64) error
 	// ResolveArrival, unless it is nil, is that of firstarrival.Store.
 	ResolveArrival func(ctx context.Context, tenant string, contentHash uint64, arrival int64) (int64, error)
+	// Versions is nil if every feature is active.
+	Versions *version.Gate
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
@@ -81,9 +84,9 @@ type Distributor struct {
 	config  Config
 	metrics metrics
 
-	burstWindow, baselineWindow *admission.Window
-	batcher                     batcher
-	runningPushes               runningPushes
+	burstWindow, baselineWindow, arrivalWindow *admission.Window
+	batcher                                    batcher
+	runningPushes                              runningPushes
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState
@@ -104,6 +107,7 @@ func New(config Config) *Distributor {
 		config:            config,
 		burstWindow:       admission.NewWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
 		baselineWindow:    admission.NewWindow(minBaselineWindowBytes*coreCount, baselineTargetDelay),
+		arrivalWindow:     admission.NewWindow(arrivalWindowBytes, 0),
 		tenants:           map[string]*tenantState{},
 		renewals:          make(chan *tenantState, maxQueuedRenewals),
 		forwardHedgeDelay: minForwardHedgeDelay,
@@ -165,6 +169,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	state := d.getTenant(request.Tenant)
 	j := &pushJob{state: state, bodyBytes: max(request.ContentLength, 0), request: push.Request{
 		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey), Mapping: request.Mapping,
+		UsesEarlierIdentity: d.config.Versions != nil && !d.config.Versions.IsActive(push.IdentityFeature),
 	}, batching: request.Batching}
 	burst, err := d.checkRate(j)
 	if err != nil {
@@ -198,7 +203,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	if body.memoryWaitTime > 0 {
 		return d.routeWithQuorumTimeout(ctx, j, burst, pushTimeout-body.memoryWaitTime)
 	}
-	return d.routeInWindow(ctx, j, burst)
+	return d.routeWithFirstArrival(ctx, j, burst)
 }
 
 // reauthorize returns a version of the settings in which tenant.Reauthorize has succeeded.
@@ -213,7 +218,7 @@ func (d *Distributor) reauthorize(ctx context.Context) (settingsVersion uint64, 
 	}
 }
 
-// routeWithQuorumTimeout is routeInWindow, but gives up after timeout if no partition of the tenant's shard is then reachable.
+// routeWithQuorumTimeout is routeWithFirstArrival, but gives up after timeout if no partition of the tenant's shard is then reachable.
 // Otherwise the push keeps the deadline of ctx: under overload, a shorter one would abort pushes that are about to succeed.
 func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, burst admission.Burst, timeout time.Duration) (push.Rejection, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -225,7 +230,7 @@ func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, bu
 		}
 	})
 	defer timer.Stop()
-	rejection, err := d.routeInWindow(ctx, j, burst)
+	rejection, err := d.routeWithFirstArrival(ctx, j, burst)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errNoQuorum) {
 		err = newUnavailableError(fmt.Errorf("write not acknowledged: %w", errNoQuorum))
 	}

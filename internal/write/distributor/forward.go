@@ -31,7 +31,7 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 	request := peer.Request[model.Peer]{
 		Targets: []model.Peer{nextHop, d.config.Server.GetPeer()}, Acceptable: peer.Slow,
 		Latency: &d.forwardLatency, MinHedgeDelay: d.forwardHedgeDelay, SizeTime: getSizeTime(j.estimateRawBytes()),
-		IsRetryable: func(err error) bool { return !isFinal(status.GetCode(err)) },
+		IsRetryable: func(err error) bool { return !isFinal(status.GetCode(err)) && getUntimedHash(err) == 0 },
 	}
 	if !d.config.Client.IsConnected(nextHop, transport.MethodForwardPush.Class) {
 		request.MinHedgeDelay += connectTime
@@ -76,6 +76,7 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
 		SettingsVersion: j.settingsVersion, Batching: j.batching, Mapping: j.request.Mapping,
+		UsesCurrentIdentity: !j.request.UsesEarlierIdentity, FirstArrival: j.firstArrival,
 	})
 	var payload []byte
 	if err == nil {
@@ -123,14 +124,15 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body, Mapping: header.Mapping,
-	}, batching: header.Batching, settingsVersion: header.SettingsVersion}
+		UsesEarlierIdentity: !header.UsesCurrentIdentity,
+	}, batching: header.Batching, settingsVersion: header.SettingsVersion, firstArrival: header.FirstArrival}
 	var rejection push.Rejection
 	if _, err = d.checkRate(j); err == nil {
 		rejection, err = d.process(ctx, j)
 	}
 	response := forwardResponse{
 		Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes, AdmittedBytes: j.admittedBytes,
-		IsTenantWaiting: j.state.isWaiting.Load(), Items: []byte(rejection.Items),
+		IsTenantWaiting: j.state.isWaiting.Load(), Items: []byte(rejection.Items), UntimedHash: getUntimedHash(err),
 	}
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { response.Limiter = new(limiter.GetState()) })
 	if err != nil {

@@ -24,6 +24,9 @@ type forwardHeader struct {
 	SettingsVersion uint64          `cbor:"7,keyasint,omitempty"`
 	Batching        quorum.Batching `cbor:"8,keyasint,omitempty"`
 	Mapping         *push.Mapping   `cbor:"9,keyasint,omitempty"`
+	// UsesCurrentIdentity is the negation of push.Request.UsesEarlierIdentity. FirstArrival and forwardResponse.UntimedHash require it.
+	UsesCurrentIdentity bool  `cbor:"10,keyasint,omitempty" since:"2"`
+	FirstArrival        int64 `cbor:"11,keyasint,omitempty" since:"2"`
 }
 
 // forwardResponse carries errors itself, which separates them from the transport's.
@@ -43,9 +46,14 @@ type forwardResponse struct {
 	IsTenantWaiting bool `cbor:"10,keyasint,omitempty"`
 	// Items is that of the rejection.
 	Items []byte `cbor:"11,keyasint,omitempty"`
+	// UntimedHash is that of an unresolvedArrivalError.
+	UntimedHash uint64 `cbor:"12,keyasint,omitempty" since:"2"`
 }
 
 func (r *forwardResponse) getResult() (push.Rejection, error) {
+	if r.UntimedHash != 0 {
+		return push.Rejection{}, newUnavailableError(unresolvedArrivalError{r.UntimedHash})
+	}
 	if r.Code != 0 {
 		return push.Rejection{}, &status.Error{Code: r.Code, RetryAfter: r.RetryAfter, Cause: errors.New(r.Message)}
 	}

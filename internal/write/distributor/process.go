@@ -32,13 +32,6 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 		sizeLimit = push.RaiseSizeLimit(sizeLimit)
 		encoded, err = d.encode(ctx, j, sizeLimit)
 	}
-	if encoded.untimedHash != 0 {
-		if j.firstArrival, err = d.config.ResolveArrival(ctx, j.state.id, encoded.untimedHash, j.request.Arrival); err != nil {
-			d.countUndecoded(j, outcomeFailed)
-			return push.Rejection{}, newUnavailableError(fmt.Errorf("store the time of a push with an Idempotency-Key and entries without a timestamp: %w", err))
-		}
-		encoded, err = d.encode(ctx, j, sizeLimit)
-	}
 	if err != nil {
 		if isPermanent(status.GetCode(err)) {
 			d.countBytes(j.state, outcomeInvalid, j.bodyBytes)
@@ -65,8 +58,6 @@ type encodedPush struct {
 	rejection   push.Rejection
 	entryCount  int
 	reservation *memory.Reservation
-	// untimedHash is that of push.Batch. If it is not 0, nothing is admitted: the wait for the bucket must hold no core and no buffers.
-	untimedHash uint64
 }
 
 func (e *encodedPush) release() {
@@ -117,7 +108,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		return encodedPush{rejection: batch.Rejection}, err
 	}
 	if batch.UntimedHash != 0 && j.firstArrival == 0 && d.config.ResolveArrival != nil {
-		return encodedPush{untimedHash: batch.UntimedHash}, nil
+		return encodedPush{}, newUnavailableError(unresolvedArrivalError{batch.UntimedHash})
 	}
 	if err := d.exemptFromExpiries(j.state.id, batch.Runs, checkpoint); err != nil {
 		return encodedPush{}, err

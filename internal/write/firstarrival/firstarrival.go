@@ -6,13 +6,13 @@ package firstarrival
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
@@ -27,12 +27,11 @@ import (
 const KeyPrefix = "arrivals/"
 
 const (
-	// resolveTimeout is short, since a waiting push occupies its node's admission window.
-	resolveTimeout = 2 * time.Second
-	// Tenants are hashed to semaphoreCount semaphores of maxParallelRequests, which bounds one tenant's load on the bucket.
-	semaphoreCount, maxParallelRequests = 256, 16
-	collectionInterval                  = 6 * time.Hour
-	deletionBatchSize                   = 1000
+	// resolveTimeout is short, since a waiting push holds the memory of its body.
+	resolveTimeout       = 2 * time.Second
+	maxParallelDeletions = 16
+	collectionInterval   = 6 * time.Hour
+	deletionBatchSize    = 1000
 )
 
 // codec stores Unix microseconds.
@@ -51,32 +50,35 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config     Config
-	semaphores [semaphoreCount]*semaphore.Weighted
+	config Config
+	// successCount counts the resolved arrivals. hasTimedOut is set by a timeout during which that has not changed, until the next success.
+	successCount atomic.Uint64
+	hasTimedOut  atomic.Bool
+	// probeMutex is held by the only request that is sent while hasTimedOut is set.
+	probeMutex sync.Mutex
 }
 
+var errBucketTimeout = fmt.Errorf("the bucket has answered no such request within %s", resolveTimeout)
+
 // New returns a Store.
-func New(config Config) *Store {
-	s := &Store{config: config}
-	for index := range s.semaphores {
-		s.semaphores[index] = semaphore.NewWeighted(maxParallelRequests)
-	}
-	return s
-}
+func New(config Config) *Store { return &Store{config: config} }
 
 func formatTenantPrefix(tenantID string) string {
 	return catalog.FormatTenantKey(KeyPrefix, tenantID) + "/"
 }
 
 // ResolveArrival returns the arrival that is stored for the push with contentHash. It stores arrival if there is none.
+// While the bucket does not answer, all concurrent calls but one fail at once.
 func (s *Store) ResolveArrival(ctx context.Context, tenantID string, contentHash uint64, arrival int64) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	slots := s.semaphores[xxh3.HashString(tenantID)%semaphoreCount]
-	if err := slots.Acquire(ctx, 1); err != nil {
-		return 0, err
+	if s.hasTimedOut.Load() {
+		if !s.probeMutex.TryLock() {
+			return 0, errBucketTimeout
+		}
+		defer s.probeMutex.Unlock()
 	}
-	defer slots.Release(1)
+	previousSuccessCount := s.successCount.Load()
+	ctx, cancel := context.WithTimeoutCause(bucket.WithPushConnections(ctx), resolveTimeout, errBucketTimeout)
+	defer cancel()
 	object := document.Document[int64]{Bucket: s.config.Bucket, Key: fmt.Sprintf("%s%016x", formatTenantPrefix(tenantID), contentHash), Codec: codec}
 	// Most pushes are first attempts, so the PUT precedes any read.
 	stored, err := object.Update(ctx, document.Snapshot[int64]{}, func(current document.Snapshot[int64], _ bool) (next *int64, _ error) {
@@ -85,6 +87,12 @@ func (s *Store) ResolveArrival(ctx context.Context, tenantID string, contentHash
 		}
 		return next, nil
 	})
+	if err == nil {
+		s.successCount.Add(1)
+		s.hasTimedOut.Store(false)
+	} else if errors.Is(context.Cause(ctx), errBucketTimeout) && s.successCount.Load() == previousSuccessCount {
+		s.hasTimedOut.Store(true)
+	}
 	return stored.Value, err
 }
 
@@ -122,7 +130,7 @@ func deleteObjects(ctx context.Context, store bucket.Bucket, prefix string, isSe
 	var keys []string
 	deleteBatch := func() error {
 		defer func() { keys = keys[:0] }()
-		return parallel.Runner{}.RunUntilError(ctx, len(keys), maxParallelRequests, func(ctx context.Context, index int) error {
+		return parallel.Runner{}.RunUntilError(ctx, len(keys), maxParallelDeletions, func(ctx context.Context, index int) error {
 			return store.Delete(ctx, keys[index])
 		})
 	}

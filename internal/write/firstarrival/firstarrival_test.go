@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringlog/internal/bucket"
@@ -44,6 +45,32 @@ func TestUnavailableBucketGivesNoArrival(t *testing.T) {
 	if arrival, err := New(Config{Bucket: memory}).ResolveArrival(t.Context(), "acme", 7, 1); err == nil {
 		t.Errorf("expected an error, actual the arrival %d", arrival)
 	}
+}
+
+func TestCallsFailAtOnceWhileTheBucketDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := buckettest.NewMemory()
+		memory.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, _ func() error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		store := New(Config{Bucket: memory})
+		measureFailure := func() time.Duration {
+			start := time.Now()
+			if _, err := store.ResolveArrival(t.Context(), "acme", 7, 1); err == nil {
+				t.Error("expected an error")
+			}
+			return time.Since(start)
+		}
+		require.Equal(t, resolveTimeout, measureFailure())
+		var probe sync.WaitGroup
+		probe.Go(func() { measureFailure() })
+		synctest.Wait()
+		require.Equal(t, time.Duration(0), measureFailure())
+		probe.Wait()
+		memory.SetHook(nil)
+		require.Equal(t, int64(1), resolveArrival(t, store, "acme", 1))
+	})
 }
 
 func TestArrivalLastsUntilItsRetentionOrTheDeletionOfItsTenant(t *testing.T) {

@@ -13,7 +13,8 @@ tells them apart. A stream with a fine clock has the origins of an agent's push,
 that equal lines of two sources are both kept. Ending batches at a hash of the timestamp needs no endpoint, but a late line would still repeat its batch.
 
 **Cost.** Earlier releases refuse the files and the endpoint. Exports of version 1 and rows without a header keep their pushes, since a repeated import would otherwise store them twice. Their repetitions
-now fail the verification. So do those of two rare overlaps: a stream that mixes coarse and fine timestamps, and a filter that divides a timestamp with explicit levels or with more than a push.
+now fail the verification. So do those of a filter that divides a timestamp with more than a push, or a fine one with explicit levels.
+A review found [four more bugs](import-identity-regressions.md).
 
 **Tests.** `TestImportsOfRandomCutsAndConcatenationsStoreEachLineOnce`, `TestImportKeepsEqualLinesOfTwoSources`, `TestIdentitiesOfImportedEntriesArePartOfTheFormat`. The first one found a
 mistake in the first attempt: an entry with an explicit level changed its origin when a late line shared its timestamp.

@@ -5,7 +5,7 @@
 **Cause.** Each attempt gave the entries its own arrival time, which is part of their identity.
 
 **Fix.** Before it stores any entry, a node creates an object with its arrival time under the push's content hash, by a conditional PUT. Every attempt uses the stored time, and
-validates it like any timestamp. The objects last for the tenant's retention. Earlier releases ignore them, so they need no cluster version.
+validates it like any timestamp. The objects last for the tenant's retention. They need cluster version 2.
 
 | Rejected | Reason |
 | --- | --- |
@@ -13,7 +13,7 @@ validates it like any timestamp. The objects last for the tenant's retention. Ea
 | Searching for the first attempt | That may be in progress, or on one replica only |
 | Refusing the push | Agents discard a batch after 400 |
 
-**Cost.** Only for pushes with a key and an entry without a timestamp: a PUT, a second decoding, and 503 while the bucket is unreachable. A node runs 16 such PUTs of a tenant at once.
+**Cost.** Only for pushes with a key and an entry without a timestamp: a PUT, a second decoding, and 503 while the bucket is unreachable. A review found [two more costs](keyed-pushes-delayed-other-tenants.md).
 A client that sends one constant key now has its equal pushes without timestamps stored once, as those with timestamps are. Backups and moves omit the objects, so a resend across
 a restore or a move is stored again.
 
