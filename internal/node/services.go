@@ -275,7 +275,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
 		GetLimits: s.tenants.GetLimits, GetRejectingDeletions: s.tenants.GetRejectingDeletions, GetExpiryDeletions: s.tenants.GetExpiryDeletions,
-		ResolveArrival: s.firstArrivals.ResolveArrival, Versions: s.versions,
+		ResolveArrival:      s.firstArrivals.ResolveArrival,
 		CheckOwnerUnchanged: s.tenants.CheckOwnerUnchanged, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),

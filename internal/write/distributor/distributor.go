@@ -24,7 +24,6 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/admission"
 )
@@ -64,8 +63,6 @@ type Config struct {
 	CheckOwnerUnchanged func(tenant string, settingsVersion uint64) error
 	// ResolveArrival, unless it is nil, is that of firstarrival.Store.
 	ResolveArrival func(ctx context.Context, tenant string, contentHash uint64, arrival int64) (int64, error)
-	// Versions is nil if every feature is active.
-	Versions *version.Gate
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
@@ -169,7 +166,8 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	state := d.getTenant(request.Tenant)
 	j := &pushJob{state: state, bodyBytes: max(request.ContentLength, 0), request: push.Request{
 		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey), Mapping: request.Mapping,
-		UsesEarlierIdentity: d.config.Versions != nil && !d.config.Versions.IsActive(push.IdentityFeature),
+		// The version.Gate of a new node is raised only after its first ring is published.
+		UsesEarlierIdentity: d.config.Rings.Current().GetClusterVersion() < push.IdentityFeature.Version,
 	}, batching: request.Batching}
 	burst, err := d.checkRate(j)
 	if err != nil {

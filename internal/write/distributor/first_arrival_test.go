@@ -12,6 +12,8 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/version"
 	"ringlog/internal/write/admission"
 )
@@ -22,9 +24,14 @@ func newKeyedRequest(format push.Format, body string) Request {
 	return request
 }
 
+func (c *testCluster) setClusterVersion(active version.Cluster) {
+	c.rings.Set(ringtest.Modify(c.t, c.rings.Current(), func(state *ring.State) { state.ClusterVersion = active }))
+}
+
 func TestI9PushesThatWaitForTheBucketLeaveTheWindowToOthers(t *testing.T) {
 	const pushCount = 100
 	c := startCluster(t, 12)
+	c.setClusterVersion(push.IdentityFeature.Version)
 	var waitingCount atomic.Int64
 	recovered := make(chan struct{})
 	for _, node := range c.nodes {
@@ -52,17 +59,13 @@ func TestI9PushesThatWaitForTheBucketLeaveTheWindowToOthers(t *testing.T) {
 	checkEqual(t, []int{pushCount, pushCount + 1}, []int{int(waitingCount.Load()), len(c.readLines())})
 }
 
-func TestI1IdentityFollowsTheClusterVersionOfTheReceivingNode(t *testing.T) {
+func TestI1IdentityFollowsTheClusterVersionInForwardedPushes(t *testing.T) {
 	c := startCluster(t, 12)
 	c.limits.MaxMetadataBytes = 256 << 10
 	body := fmt.Sprintf(`{"streams":[{"stream":{"app":"a"},"values":[["%d","line",{"stack":%q}]]}]}`, time.Now().UnixNano(), strings.Repeat("x", 100_000))
-	member, forwarder := c.getMembers()[0], c.getNonMember()
-	for _, node := range []*testNode{member, forwarder} {
-		node.config.Versions = version.NewGate(version.Supported)
-	}
 	for _, active := range []version.Cluster{1, 2} {
-		for _, node := range []*testNode{member, forwarder} {
-			node.config.Versions.RaiseVersion(active)
+		c.setClusterVersion(active)
+		for _, node := range []*testNode{c.getMembers()[0], c.getNonMember()} {
 			_, err := node.Push(t.Context(), newKeyedRequest(push.LokiJSON, body))
 			checkNoError(t, err)
 			origins := map[uint64]bool{}

@@ -9,4 +9,4 @@
 **Cost.** The old bugs remain until `finalize-upgrade`. An affected push is still stored twice if its attempts lie on both sides of that command, which restarts no node. So is a push of
 JSON events or OTLP that two releases parse differently, if it is resent from one to the other.
 
-**Tests.** `TestI1EarlierIdentityIsThatOfThePreviousRelease`, `TestI1IdentityFollowsTheClusterVersionOfTheReceivingNode`.
+**Tests.** `TestI1EarlierIdentityIsThatOfThePreviousRelease`, `TestI1IdentityFollowsTheClusterVersionInForwardedPushes`.
