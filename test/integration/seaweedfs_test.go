@@ -25,13 +25,14 @@ const (
 // startSeaweedFS starts a server that stops at the end of the test, and returns the address of its S3 API.
 func startSeaweedFS(t *testing.T) string {
 	t.Helper()
-	// Each component needs an HTTP and a gRPC port, like a node. A bucket takes up to 7 volumes.
+	// Each component needs an HTTP and a gRPC port, like a node. Each test cluster has its own bucket, which takes 7 volumes
+	// until the server stops. PUTs to new buckets fail once -volume.max is reached.
 	components := []string{"s3", "master", "volume", "filer"}
 	basePort, err := clustertest.FindFreeBasePort(len(components))
 	require.NoError(t, err)
 	arguments := []string{
 		"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3", "-s3.config=s3.json",
-		"-s3.port.iceberg=0", "-master.volumeSizeLimitMB=256", "-volume.max=1000", "-volume.minFreeSpace=100MiB",
+		"-s3.port.iceberg=0", "-master.volumeSizeLimitMB=256", "-volume.max=100000", "-volume.minFreeSpace=100MiB",
 	}
 	for index, component := range components {
 		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", component, basePort+2*index),
