@@ -13,9 +13,11 @@ import (
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
+	"ringlog/internal/localcluster/clustertest"
 )
 
 func TestSlowRemovalDelaysNoOtherTenant(t *testing.T) {
+	clustertest.RequireObjstore(t)
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	target, err := url.Parse(cluster.Objstore.HTTPURL)

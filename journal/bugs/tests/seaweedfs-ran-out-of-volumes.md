@@ -7,3 +7,6 @@ and SeaweedFS logged "Not enough data nodes found".
 A loop that creates buckets and writes one object to each stops at 1,000 volumes with the same message.
 
 **Fix.** The limit is 100,000. Volumes are created on demand and are not preallocated, so it costs nothing. The loop passes 1,000 volumes with it.
+
+The rerun found a second failure. `TestSlowRemovalDelaysNoOtherTenant` puts a proxy before `Cluster.Objstore`, which is nil on SeaweedFS, and panicked.
+It now calls `clustertest.RequireObjstore`, like the other tests with a bucket proxy, and runs only on `ringlog objstore`.
