@@ -39,10 +39,8 @@ func TestLinesThatHadExpiredAtACompactionNeverReturn(t *testing.T) {
 	requireEqual(t, []string{"kept"}, otherClient.queryLines(`{app="a"}`))
 }
 
-// The older lines are unflushed while a background compaction expires newer ones.
-func TestLongerRetentionReturnsStoredLinesBeforeTheCutoffOfAnExpiry(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--compaction-interval=3s", "--flush-interval=10m"}})
+// lengthenAfterPartialExpiry returns the older stream, which is unflushed while a background compaction expires a newer one.
+func lengthenAfterPartialExpiry(t *testing.T, cluster testCluster) stream {
 	client := cluster.getClient(t, 0, "acme")
 	client.push(newStream(labels{"app": "a"}, baseTime.Add(-10*24*time.Hour), "expired"))
 	cluster.runAdmin(t, "compact").requireExit(0)
@@ -51,6 +49,14 @@ func TestLongerRetentionReturnsStoredLinesBeforeTheCutoffOfAnExpiry(t *testing.T
 	cluster.runAdmin(t, "tenant", "set", "acme", "retention=7d", "--confirm").requireExit(0)
 	waitUntil(t, "the published line has expired", func() bool { return cluster.verifyBucket(t).StoredEntries == 0 })
 	cluster.runAdmin(t, "tenant", "set", "acme", "retention=30d").requireExit(0)
+	return unflushed
+}
+
+func TestLongerRetentionReturnsStoredLinesBeforeTheCutoffOfAnExpiry(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--compaction-interval=3s", "--flush-interval=10m"}})
+	client := cluster.getClient(t, 0, "acme")
+	unflushed := lengthenAfterPartialExpiry(t, cluster)
 	for range 2 {
 		requireEqual(t, []string{"unflushed"}, client.queryLines(`{app="a"}`, "since=25d"))
 		client.push(unflushed)

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/storage/backup"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
@@ -54,7 +55,8 @@ func (f *adminFlags) adaptRegistryCommand(run registryCommand, isReadOnly bool) 
 		}
 		registry := tenant.NewRegistry(store)
 		registry.CheckConversion = func(storedFormat int) error { return checkEarlierReleaseStopped(command, store, storedFormat) }
-		registry.SetExpiryReader(catalog.NewStore(catalog.Config{Bucket: store}).ReadExpiries)
+		manifests := catalog.NewStore(catalog.Config{Bucket: store})
+		registry.SetExpiryReader(manifests.ReadExpiries, tenant.StoredEntries{FindHarmlessCutoff: compactor.New(compactor.Config{Store: manifests}).FindHarmlessCutoff})
 		return run(command, bucketRegistry{registry, store, command.CommandPath()}, arguments)
 	})
 }

@@ -43,7 +43,7 @@ func (n *node) recordSettings(ctx context.Context, s *services) error {
 			}
 			return s.PublishCluster(ctx)
 		},
-		// s.compactor exists once Publish has succeeded.
+		// s.compactor exists once Publish has succeeded, or the node serves a repair.
 		FindHarmlessCutoff: func(ctx context.Context, tenantID string, deletion model.Deletion) (int64, error) {
 			return s.compactor.FindHarmlessCutoff(ctx, tenantID, deletion)
 		},

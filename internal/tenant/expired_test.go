@@ -93,21 +93,37 @@ func TestDeletionOfAnExpirySelectsNoStoredEntry(t *testing.T) {
 		"publication fails": {publicationErr: injected}, "search fails": {searchErr: injected},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, isPublished := newExpiryStore(t), false
-			s.StoredEntries.Publish = func(context.Context) error {
-				isPublished = true
-				return testCase.publicationErr
-			}
-			s.StoredEntries.FindHarmlessCutoff = func(context.Context, string, model.Deletion) (int64, error) {
-				checkEqual(t, true, isPublished)
-				return 49, testCase.searchErr
-			}
-			s.recordExpiry(newExpiryDeletion(100, 1000))
-			s.lengthenAndCheck(t, testCase.expected...)
-			s.StoredEntries = newEmptyStoredEntries()
-			s.lengthenAndCheck(t, testCase.expected...)
+			synctest.Test(t, func(t *testing.T) {
+				s, isPublished := newExpiryStore(t), false
+				s.StoredEntries.Publish = func(context.Context) error {
+					isPublished = true
+					return testCase.publicationErr
+				}
+				s.StoredEntries.FindHarmlessCutoff = func(context.Context, string, model.Deletion) (int64, error) {
+					checkEqual(t, true, isPublished)
+					return 49, testCase.searchErr
+				}
+				s.recordExpiry(newExpiryDeletion(100, 1000))
+				s.lengthenAndCheck(t, testCase.expected...)
+				s.StoredEntries = newEmptyStoredEntries()
+				s.lengthenAndCheck(t, testCase.expected...)
+			})
 		})
 	}
+}
+
+func TestLongerRetentionRetriesThePublicationDuringACatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, expected, catchUpEnd := newExpiryStore(t), newExpiryDeletion(100, 1000), time.Now().Add(expiryCheckTimeout/2)
+		s.StoredEntries.Publish = func(context.Context) error {
+			if time.Now().Before(catchUpEnd) {
+				return errors.New("the replicas are catching up")
+			}
+			return nil
+		}
+		s.recordExpiry(expected)
+		s.lengthenAndCheck(t, expected)
+	})
 }
 
 // Lines that were imported after a longer retention which missed the expiry are not exempt from it.

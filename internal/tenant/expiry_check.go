@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
+	"ringlog/internal/wait"
 )
 
 // A cutoff also selects entries that no expiry has reached: those of an object that straddles it, and those that were unpublished.
@@ -20,6 +21,8 @@ const (
 	expiryCheckTimeout = 45 * time.Second
 	// maxConcurrentExpiryChecks bounds the calls of StoredEntries.FindHarmlessCutoff.
 	maxConcurrentExpiryChecks = 32
+	// A failed call of StoredEntries.Publish is repeated after a delay within these bounds.
+	minPublicationDelay, maxPublicationDelay = 100 * time.Millisecond, 2 * time.Second
 )
 
 // ErrNotStarted is the result of StoredEntries.Publish during Store.Start.
@@ -44,38 +47,65 @@ func (c *registryContent) listNewDeletions(tenant string, expiries []model.Expir
 	return deletions
 }
 
-// checkExpiries returns the new deletions among expiries by tenant, shortened so that they select no stored entry.
-func (r *Registry) checkExpiries(ctx context.Context, expiries map[string][]model.Expiry) (map[string]model.Deletions, error) {
-	content, byTenant := r.content.Load(), map[string]model.Deletions{}
+// listNewDeletionsByTenant omits the tenants for which listNewDeletions returns none.
+func (c *registryContent) listNewDeletionsByTenant(expiries map[string][]model.Expiry) map[string]model.Deletions {
+	byTenant := map[string]model.Deletions{}
 	for tenant := range expiries {
-		if deletions := content.listNewDeletions(tenant, expiries[tenant]); len(deletions) > 0 {
+		if deletions := c.listNewDeletions(tenant, expiries[tenant]); len(deletions) > 0 {
 			byTenant[tenant] = deletions
 		}
 	}
+	return byTenant
+}
+
+// checkExpiries returns the new deletions among expiries by tenant, shortened so that they select no stored entry.
+func (r *Registry) checkExpiries(ctx context.Context, expiries map[string][]model.Expiry) (map[string]model.Deletions, error) {
+	byTenant := r.content.Load().listNewDeletionsByTenant(expiries)
 	if len(byTenant) == 0 || r.StoredEntries.Publish == nil {
 		return nil, nil
 	}
 	checkCtx, cancel := context.WithTimeout(ctx, expiryCheckTimeout)
 	defer cancel()
-	publicationErr := r.StoredEntries.Publish(checkCtx)
+	publicationErr := r.retryPublication(checkCtx)
 	if errors.Is(publicationErr, ErrNotStarted) {
 		return nil, publicationErr
 	}
+	return r.shortenDeletions(ctx, byTenant, func(tenant string, deletion model.Deletion) (int64, error) {
+		if publicationErr != nil {
+			return 0, publicationErr
+		}
+		// An entry with a later arrival would stay visible, but its resend would get another identity.
+		deletion.ArrivalEnd = 0
+		return r.StoredEntries.FindHarmlessCutoff(checkCtx, tenant, deletion)
+	})
+}
+
+// retryPublication calls Publish until it succeeds or ctx ends. It fails while the replicas catch up after a restart.
+func (r *Registry) retryPublication(ctx context.Context) error {
+	backoff := wait.Backoff{Min: minPublicationDelay, Max: maxPublicationDelay}
+	for {
+		if err := r.StoredEntries.Publish(ctx); err == nil || errors.Is(err, ErrNotStarted) || !wait.Sleep(ctx, backoff.Next()) {
+			return err
+		}
+	}
+}
+
+// shortenDeletions ends each deletion of byTenant at the result of findCutoff, and omits those for which that fails.
+func (r *Registry) shortenDeletions(ctx context.Context, byTenant map[string]model.Deletions,
+	findCutoff func(tenant string, deletion model.Deletion) (int64, error),
+) (map[string]model.Deletions, error) {
 	tenants := slices.Sorted(maps.Keys(byTenant))
 	checked := make([]model.Deletions, len(tenants))
 	err := (parallel.Runner{}).RunTasks(len(tenants), maxConcurrentExpiryChecks, func(index int) error {
 		tenant := tenants[index]
 		for _, deletion := range byTenant[tenant] {
-			// An entry with a later arrival would stay visible, but its resend would get another identity.
-			searched, err := deletion, publicationErr
-			if searched.ArrivalEnd = 0; err == nil {
-				deletion.TimeRange.Max, err = r.StoredEntries.FindHarmlessCutoff(checkCtx, tenant, searched)
-			}
+			cutoff, err := findCutoff(tenant, deletion)
 			if err != nil {
 				r.logger.Warn("cannot check which lines before the cutoff of an expiry are stored; the longer retention returns them, and any "+
 					"late copy of the expired ones", "tenant", tenant, "error", err)
 				continue
 			}
+			deletion.TimeRange.Max = cutoff
 			checked[index] = append(checked[index], deletion)
 		}
 		return ctx.Err()

@@ -71,6 +71,7 @@ func NewRegistry(store bucket.Bucket) *Registry {
 		root:            newRootDocument(store),
 		updateLock:      semaphore.NewWeighted(1),
 		lengtheningLock: semaphore.NewWeighted(1),
+		logger:          slog.Default(),
 	}
 	r.content.Store(&registryContent{})
 	return r

@@ -83,8 +83,9 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 }
 
 // SetExpiryReader lets RepairSettings of a Registry without a Store keep expired entries hidden. It must precede all other calls.
-func (r *Registry) SetExpiryReader(readExpiries ExpiryReader) {
-	r.readExpiries, r.getTime = readExpiries, time.Now
+// The repair does not call storedEntries.Publish, since no node may be running.
+func (r *Registry) SetExpiryReader(readExpiries ExpiryReader, storedEntries StoredEntries) {
+	r.readExpiries, r.StoredEntries, r.getTime = readExpiries, storedEntries, time.Now
 }
 
 // holdExpiriesInRepair commits a hold if stored is the newest root: a node that has the damaged pages in memory still expires
@@ -107,13 +108,23 @@ func (r *Registry) keepExpiriesInRepair(ctx context.Context, t *transaction, ver
 			return err
 		}
 		t.root.Version = version
+		checkCtx, cancel := context.WithTimeout(ctx, expiryCheckTimeout)
+		defer cancel()
+		// A lost page may have had these deletions with earlier cutoffs, before the entries that were stored then. The search keeps
+		// ArrivalEnd: a deletion must go on covering the imports that were exempted from it, or their resends would get another identity.
+		deletions, err := r.shortenDeletions(ctx, t.listNewDeletionsByTenant(byTenant), func(tenant string, deletion model.Deletion) (int64, error) {
+			return r.StoredEntries.FindHarmlessCutoff(checkCtx, tenant, deletion)
+		})
+		if err != nil {
+			return err
+		}
 		for tenant, expiries := range byTenant {
 			recorded := slices.DeleteFunc(slices.Clone(expiries), func(expiry model.Expiry) bool {
 				_, isUnknown := expiry.GetUnknownEnd()
 				return isUnknown
 			})
-			// A lost page may have had these deletions. The imports since then are exempt only from the recorded ArrivalEnd.
-			t.addExpiryDeletions(tenant, recorded, t.listNewDeletions(tenant, recorded), time.Time{})
+			// The imports since a lost deletion are exempt only from the recorded ArrivalEnd.
+			t.addExpiryDeletions(tenant, recorded, deletions[tenant], time.Time{})
 		}
 	}
 	t.root.Value.MinExpiryVersion = version + 1

@@ -42,7 +42,7 @@ func TestLongerFileOfAStartingNodeIsRecordedOnceTheNodeRuns(t *testing.T) {
 
 		s := newTestStore(t, objects, path)
 		expected := newExpiryDeletion(100, 1000)
-		s.SetExpiryReader(newAcmeExpiryReader(model.Expiry{Deletion: expected, SettingsVersion: next.Version}))
+		s.SetExpiryReader(newAcmeExpiryReader(model.Expiry{Deletion: expected, SettingsVersion: next.Version}), StoredEntries{})
 		s.StoredEntries.Publish = func(context.Context) error { return ErrNotStarted }
 		requireNoError(t, s.Start(t.Context(), AuthToken))
 		checkEqual(t, true, s.CheckRetentionsRecorded() != nil)
@@ -72,9 +72,21 @@ func TestRepairKeepsTheDeletionsOfExpiriesAndAddsRecordedOnes(t *testing.T) {
 	s.recordExpiry(second)
 	requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
 	repairer := NewRegistry(s.bucket)
-	repairer.SetExpiryReader(newAcmeExpiryReader(model.NewUnknownExpiry(model.UnboundedEnd), s.expiries[0]))
+	repairer.SetExpiryReader(newAcmeExpiryReader(model.NewUnknownExpiry(model.UnboundedEnd), s.expiries[0]), newEmptyStoredEntries())
 	requireNoError(t, repairer.RepairSettings(t.Context(), true))
 	checkEqual(t, model.Deletions{first, second}, repairer.GetExpiryDeletions("acme"))
+}
+
+func TestRepairAddsNoDeletionIfTheSearchOfStoredEntriesFails(t *testing.T) {
+	s := newExpiryStore(t)
+	s.recordExpiry(newExpiryDeletion(100, 1000))
+	requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
+	repairer := NewRegistry(s.bucket)
+	repairer.SetExpiryReader(newAcmeExpiryReader(s.expiries...), StoredEntries{
+		FindHarmlessCutoff: func(context.Context, string, model.Deletion) (int64, error) { return 0, os.ErrNotExist },
+	})
+	requireNoError(t, repairer.RepairSettings(t.Context(), true))
+	checkEqual(t, 0, len(repairer.GetExpiryDeletions("acme")))
 }
 
 func TestRepairOfAPageStopsExpiriesWhileItReadsThem(t *testing.T) {
@@ -88,7 +100,7 @@ func TestRepairOfAPageStopsExpiriesWhileItReadsThem(t *testing.T) {
 			_, err := s.ReadRetention(ctx, "acme")
 			requireError(t, err, status.Unavailable, "unfinished")
 			return map[string][]model.Expiry{"acme": s.expiries}, nil
-		})
+		}, newEmptyStoredEntries())
 		requireNoError(t, repairer.RepairSettings(t.Context(), true))
 		checkEqual(t, model.Deletions{expected}, repairer.GetExpiryDeletions("acme"))
 		_, err := s.ReadRetention(t.Context(), "acme")

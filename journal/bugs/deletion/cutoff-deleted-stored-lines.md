@@ -13,7 +13,8 @@ and keeps the short retention in effect.
 
 **Cost.** A longer retention after an expiry flushes the cluster. A late copy that is not older than every stored line returns, once.
 
-**Remains.** `repair-settings --confirm` adds the recorded cutoffs unchecked, since a lost page may have had them.
+**Regressions.** [In a repair](repair-deleted-spared-lines.md), [after a restart](flush-before-longer-retention-was-tried-once.md), and
+[for an early copy](early-copy-of-expired-lines-returns.md).
 
 **Tests.** `TestLongerRetentionReturnsStoredLinesBeforeTheCutoffOfAnExpiry`, `TestDeletionOfAnExpirySelectsNoStoredEntry`,
 `TestRandomFaultsWithALongerRetention`.
