@@ -36,17 +36,20 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 	isSalvage := flags.Bool("salvage", false, "restore a copy without an inventory in place")
 	isConfirmed := flags.Bool("confirm", false, "with --salvage: accept that the completeness of the copy is unknown")
 	isForced := flags.Bool("force", false, "with --salvage: accept a bucket that is in use, or not provably a copy; "+
-		"the unflushed lines of its nodes are lost")
+		"the unflushed lines of its nodes are lost. With --deletions-from: accept a source that is not provably a move or restore "+
+		"of the backup's cluster")
 	for _, name := range []string{"from", "backup", "allow-damage", "deletions-from"} {
 		command.MarkFlagsMutuallyExclusive("salvage", name)
 	}
-	command.MarkFlagsMutuallyExclusive("from", "force")
 	command.RunE = f.runWithBucket(func(command *cobra.Command, target *bucket.Client) error {
 		if *isSalvage {
 			return salvageCopy(command, target, *isConfirmed, *isForced)
 		}
 		if origin.config.URL == "" {
 			return errors.New("--from is required; if --bucket is a copy that another tool has made, pass --salvage --confirm instead")
+		}
+		if options.IsDeletionSourceTrusted = *isForced; *isForced && !command.Flags().Changed("deletions-from") {
+			return errors.New("--force requires --salvage or --deletions-from")
 		}
 		source, err := origin.openBucket(command.Context())
 		if err != nil {

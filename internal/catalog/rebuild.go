@@ -78,11 +78,21 @@ func (s *Store) ListDocuments(ctx context.Context) ([]string, []model.PartitionI
 	return slices.Sorted(maps.Keys(tenants)), slices.Sorted(maps.Keys(partitions)), nil
 }
 
-// IsRootOutdated reports whether the root of tenant is missing or older than its marker. A corrupt root is neither.
-func (s *Store) IsRootOutdated(ctx context.Context, tenant string) (bool, error) {
-	state, err := s.getRootDocument(tenant).ReadStoredState(ctx)
+// AcceptOutdatedRoot makes the root of tenant the current version if it is older than its marker, and creates an empty one if it is
+// missing. A corrupt root stays. No node may use the bucket, and AdoptUnlistedObjects must follow. Unlike RebuildManifest, it keeps
+// the missing objects listed. lacksDocuments is set for a tenant of ListTenantsWithoutDocuments.
+func (s *Store) AcceptOutdatedRoot(ctx context.Context, tenant string, lacksDocuments bool) (isAccepted bool, _ error) {
+	rootDocument, now := s.getRootDocument(tenant), s.environment.Now()
+	state, err := rootDocument.ReadStoredState(ctx)
 	isCorrupt := state.Document.Exists() && state.Document.Version == 0
-	return err == nil && !isCorrupt && state.Document.Version < state.Marker.Value.Version, err
+	if err != nil || isCorrupt || state.Document.Version >= state.Marker.Value.Version && !lacksDocuments {
+		return false, err
+	}
+	version, accepted := rootDocument.GetReplacementVersion(state, now), state.Document.Value
+	// The lost versions may have counted ingestion, and recorded expiries.
+	accepted.Ingestion = IngestionCounter{ResetVersion: version}
+	accepted.Expiries = []model.Expiry{model.NewUnknownExpiry(getUnknownEnd(now))}
+	return true, rootDocument.ReplaceValue(ctx, state, version, accepted)
 }
 
 // ListTenantsWithoutDocuments returns the tenants that have objects, but neither a root nor a version marker.

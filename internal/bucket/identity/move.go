@@ -44,6 +44,18 @@ func createOrRead(ctx context.Context, store bucket.Bucket, key, content string)
 	return string(stored), nil
 }
 
+// CheckNoRebind returns ErrMoveAbandoned if a Rebind of binding has begun, after which CommitMove fails.
+func CheckNoRebind(ctx context.Context, former bucket.Bucket, binding string) error {
+	outcome, _, err := former.Get(ctx, outcomePrefix+binding, "")
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil
+	case err == nil && string(outcome) == outcomeRebind:
+		return ErrMoveAbandoned
+	}
+	return err
+}
+
 // CommitMove precedes the binding of a move's target. It returns ErrMoveAbandoned if former no longer has binding, or a Rebind of
 // it has begun. Otherwise every later Rebind fails.
 func CommitMove(ctx context.Context, former bucket.Bucket, binding string) error {

@@ -8,9 +8,11 @@ import (
 	"strings"
 	"time"
 
+	"ringlog/internal/audit"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
+	"ringlog/internal/ring"
 	"ringlog/internal/ruler"
 	"ringlog/internal/tenant"
 )
@@ -23,17 +25,27 @@ type laterDeletions struct {
 }
 
 // readLaterDeletions reads the deletions of the newest backup in source or, without one, those of the cluster whose bucket that is.
-// It refuses a source that does not continue restored.
-func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inventoryReader) (*laterDeletions, error) {
+// It refuses a source that does not continue restored. With isDescendant, that needs no proof.
+func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inventoryReader, isDescendant bool) (*laterDeletions, error) {
 	cluster, err := identity.ReadStatus(ctx, source)
-	if err != nil {
+	if err != nil && !catalog.IsDamage(err) {
 		return nil, err
 	}
 	sourceTime := time.Now()
 	if inventory, err := readInventory(ctx, source, Newest); err == nil {
 		source, cluster.ID, sourceTime = inventoryReader{source, inventory}, inventory.ClusterID, inventory.StartTime
+		isDescendant = isDescendant || hasSharedObject(restored.inventory, inventory)
 	} else if !errors.Is(err, errNoBackup) {
 		return nil, err
+	}
+	if cluster.ID == "" {
+		stored, err := ring.Read(ctx, source, ring.Stored{})
+		if err != nil && !catalog.IsDamage(err) {
+			return nil, err
+		}
+		if stored.Ring != nil {
+			cluster.ID = stored.Ring.ClusterID
+		}
 	}
 	earlier, later := tenant.NewRegistry(restored), tenant.NewRegistry(source)
 	if err := errors.Join(earlier.Refresh(ctx), later.Refresh(ctx)); err != nil {
@@ -41,7 +53,7 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 	}
 	clusterID, deletions := restored.inventory.ClusterID, &laterDeletions{}
 	// The RestoreSource of a move and of a restore names the previous cluster.
-	isDescendant := strings.Contains(cluster.RestoreSource, " of cluster "+clusterID+" ")
+	isDescendant = isDescendant || strings.Contains(cluster.RestoreSource, " of cluster "+clusterID+" ")
 	if deletions.settings, err = tenant.NewLaterSettings(earlier, later, cluster.ID == clusterID, isDescendant); err != nil {
 		return nil, err
 	}
@@ -54,6 +66,17 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 	slices.Sort(deletions.uncertainTenants)
 	deletions.uncertainTenants = slices.Compact(deletions.uncertainTenants)
 	return deletions, nil
+}
+
+// hasSharedObject reports whether both inventories list the same data object or audit object, which only a copy can cause.
+func hasSharedObject(earlier, later Inventory) bool {
+	checksums := map[string]string{}
+	for _, entry := range earlier.Objects {
+		if isDataKey(entry.Key) || strings.HasPrefix(entry.Key, audit.KeyPrefix) {
+			checksums[entry.Key] = entry.SHA256
+		}
+	}
+	return slices.ContainsFunc(later.Objects, func(entry Entry) bool { return checksums[entry.Key] == entry.SHA256 })
 }
 
 // omitPreviousOwnersRules removes from copied the rules of each tenant whose owner has changed since initial, which was read before

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/ring"
+	"ringlog/internal/ruler"
 )
 
 // errPrepared ends the identity.Restore of PrepareMove, and leaves it unfinished.
@@ -79,6 +80,9 @@ func Move(ctx context.Context, source, target *bucket.Client, reporter *Reporter
 		if err := finishTarget(ctx, writer.store, clusterID, clusterVersion, entries, reporter); err != nil {
 			return err
 		}
+		if err := ruler.CopyDeliveryHold(ctx, source, writer.store); err != nil {
+			return err
+		}
 		return identity.CommitMove(ctx, source, m.cluster.Binding)
 	})
 }
@@ -103,6 +107,9 @@ func (m *move) runRestore(ctx context.Context, copyObjects func(writer *bucketWr
 	}
 	if !stored.IsRestoring && stored.RestoreSource == sourceName {
 		return stored.ID, checkNoNodeHasRun(ctx, m.target, stored.ID)
+	}
+	if err := identity.CheckNoRebind(ctx, m.source, m.cluster.Binding); err != nil {
+		return "", err
 	}
 	// Only a new version of the ring fails the write of a paused controller, so nothing would fence the first one.
 	if current, err := ring.Read(ctx, m.source, ring.Stored{}); err != nil || current.Ring == nil {
@@ -135,6 +142,9 @@ func (m *move) retireSource(ctx context.Context, writer *bucketWriter) error {
 	}
 	// The copy may have taken hours.
 	if _, err := readStoppedCluster(ctx, m.source); err != nil {
+		return err
+	}
+	if err := identity.CheckNoRebind(ctx, m.source, m.cluster.Binding); err != nil {
 		return err
 	}
 	// After PrepareMove, this call may not have written to the target yet.

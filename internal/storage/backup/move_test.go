@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/ruler"
 	"ringlog/internal/tenant"
 )
 
@@ -289,4 +290,45 @@ func TestRepeatedMoveFailsAfterNodesHaveRunOnItsTarget(t *testing.T) {
 	_, err := ring.WriteLease(t.Context(), m.target, ring.Lease{}, m.nodes[0], 1)
 	requireErrorIs(t, err, nil)
 	requireErrorContains(t, m.runMove(), "has run on it")
+}
+
+func TestMoveAfterAnInterruptedRebindChangesNeitherBucket(t *testing.T) {
+	m := newTestMove(t)
+	m.beforeWrite.Store(new(func(path string) {
+		if strings.Contains(path, "cluster/outcome-") {
+			m.remainingWrites.Store(0)
+		}
+	}))
+	requireErrorIs(t, m.runRebind(), bucket.ErrRejected)
+	m.beforeWrite.Store(nil)
+	m.remainingWrites.Store(math.MaxInt64)
+	requireErrorIs(t, m.runMove(), identity.ErrMoveAbandoned)
+	requireErrorIs(t, m.loadIdentity(), nil)
+	requireObjects(t, m.target, nil)
+	requireErrorIs(t, errors.Join(m.runRebind(), m.runMove(), m.target.loadIdentity()), nil)
+}
+
+func TestMoveKeepsTheDeliveryHold(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		t.Run(fmt.Sprint(expected), func(t *testing.T) {
+			m := newTestMove(t)
+			writeRules(t, m, "acme")
+			if expected {
+				_, err := ruler.HoldDeliveries(t.Context(), m)
+				requireErrorIs(t, err, nil)
+			}
+			requireErrorIs(t, m.runMove(), nil)
+			if _, isHeld := readObjects(t, m.target)["rules/delivery-hold"]; isHeld != expected {
+				t.Errorf("the target has a delivery hold: %t, expected %t", isHeld, expected)
+			}
+		})
+	}
+}
+
+func TestReplicasOfANewClusterAreStoppedUntilANodeRegisters(t *testing.T) {
+	m := newTestMove(t)
+	requireErrorIs(t, errors.Join(m.runMove(), CheckReplicasStopped(t.Context(), m.target)), nil)
+	_, err := ring.Register(t.Context(), m.target, ring.Start{Node: m.nodes[0], Token: "first"})
+	requireErrorIs(t, err, nil)
+	requireErrorContains(t, CheckReplicasStopped(t.Context(), m.target), "a node is running")
 }

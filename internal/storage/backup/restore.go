@@ -21,6 +21,8 @@ type RestoreOptions struct {
 	AllowsDamage bool
 	// DeletionSource, unless it is nil, is a cluster's bucket or a destination of backups whose deletions the result also has.
 	DeletionSource bucket.Bucket
+	// IsDeletionSourceTrusted accepts a DeletionSource whose descent from the backup's cluster nothing proves or disproves.
+	IsDeletionSourceTrusted bool
 }
 
 // restoreSourceFormat describes a backup by its number, its cluster, its start time and its content. Two destinations may
@@ -48,7 +50,8 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 	}
 	var later *laterDeletions
 	if options.DeletionSource != nil {
-		if later, err = readLaterDeletions(ctx, options.DeletionSource, inventoryReader{source, inventory}); err != nil {
+		later, err = readLaterDeletions(ctx, options.DeletionSource, inventoryReader{source, inventory}, options.IsDeletionSourceTrusted)
+		if err != nil {
 			return Summary{}, "", fmt.Errorf("read the deletions of --deletions-from: %w", err)
 		}
 	}

@@ -76,7 +76,7 @@ func salvageCatalog(ctx context.Context, storage *compactor.Compactor, reporter 
 		return err
 	}
 	for _, rebuilt := range report.RebuiltTenants {
-		reporter.Printf("The copy had no manifest of tenant %q, or an outdated one, so one was built from its objects.", rebuilt)
+		reporter.Printf("The copy had no manifest of tenant %q, or an outdated one, so its unlisted objects were added.", rebuilt)
 	}
 	for _, damage := range report.Damage {
 		reporter.Printf("Warning: %v. Its tenant's queries fail until you start the nodes, and repair what 'ringlog admin verify' names.", damage)

@@ -37,3 +37,50 @@ func TestCorruptManifestOfACopyIsNamed(t *testing.T) {
 		requireErrorNaming(t, report.Damage[0], catalog.ManifestKey(damagedTenant))
 	})
 }
+
+func TestOutdatedRootOfACopyKeepsItsMissingObjectListed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := catalog.ManifestKey(damagedTenant)
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		outdated, missingKeys := f.readObject(key), f.listDataKeys()
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		requireNoError(t, f.flusher.DeletePublishedLevel0(t.Context(), 0))
+		requireNoError(t, f.bucket.Put(t.Context(), key, outdated))
+		requireNoError(t, f.bucket.Delete(t.Context(), missingKeys[0]))
+		for range 2 {
+			report, err := f.newCompactor().CompleteCopy(t.Context())
+			if err != nil || !slices.Equal(report.MissingKeys, missingKeys) {
+				t.Fatalf("CompleteCopy returned %+v and %v, expected the missing keys %v", report, err, missingKeys)
+			}
+		}
+	})
+}
+
+func TestCorruptObjectOfACopyWithoutARootIsUnresolved(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		requireNoError(t, f.bucket.Delete(t.Context(), catalog.ManifestKey(damagedTenant)))
+		corruptKeys := f.listDataKeys()
+		f.corruptObject(corruptKeys[0], 40)
+		report, err := f.newCompactor().CompleteCopy(t.Context())
+		if err != nil || !slices.Equal(report.UnresolvedKeys, corruptKeys) {
+			t.Fatalf("CompleteCopy returned %+v and %v, expected the unresolved keys %v", report, err, corruptKeys)
+		}
+	})
+}
+
+func TestOutdatedLedgerOfACopyWithoutLevel0ObjectsIsRepaired(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		key := f.listKeys("ledgers/")[0]
+		outdated := f.readObject(key)
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		requireNoError(t, f.flusher.DeletePublishedLevel0(t.Context(), 0))
+		requireNoError(t, f.bucket.Put(t.Context(), key, outdated))
+		_, err := f.newCompactor().CompleteCopy(t.Context())
+		requireNoError(t, err)
+		partition, _ := catalog.ParseLedgerKey(key)
+		_, err = f.newCompactor().store.ReadLedger(t.Context(), partition)
+		requireNoError(t, err)
+	})
+}

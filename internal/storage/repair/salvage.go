@@ -33,8 +33,18 @@ type CopyReport struct {
 // between, and the markers may lack deferrals. A manifest may also be outdated together with its marker.
 func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err error) {
 	ctx = bucket.WithRepeatedReads(ctx)
-	if report, err = r.completeManifests(ctx); err != nil {
+	tenants, partitions, err := r.store.ListDocuments(ctx)
+	if err != nil {
 		return report, err
+	}
+	if report, err = r.completeManifests(ctx, tenants); err != nil {
+		return report, err
+	}
+	// resetLedger reaches only the partitions with stored objects.
+	for _, partition := range partitions {
+		if _, err := r.store.RepairLedger(ctx, partition); err != nil {
+			return report, err
+		}
 	}
 	report.UnresolvedKeys = slices.Clone(report.CorruptKeys)
 	err = r.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
@@ -51,8 +61,7 @@ func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err err
 	if err != nil {
 		return report, err
 	}
-	tenants, err := r.store.ListDeferredTenants(ctx)
-	if err != nil {
+	if tenants, err = r.store.ListDeferredTenants(ctx); err != nil {
 		return report, err
 	}
 	return report, r.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
@@ -64,12 +73,8 @@ func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err err
 	})
 }
 
-// completeManifests calls completeManifest for every tenant.
-func (r *Repairer) completeManifests(ctx context.Context) (total CopyReport, _ error) {
-	tenants, _, err := r.store.ListDocuments(ctx)
-	if err != nil {
-		return total, err
-	}
+// completeManifests calls completeManifest for each of tenants.
+func (r *Repairer) completeManifests(ctx context.Context, tenants []string) (total CopyReport, _ error) {
 	withoutDocuments, err := r.store.ListTenantsWithoutDocuments(ctx)
 	if err != nil {
 		return total, err
@@ -93,17 +98,14 @@ func (r *Repairer) completeManifests(ctx context.Context) (total CopyReport, _ e
 	return total, err
 }
 
-// completeManifest rebuilds the manifest of tenant if it was copied before its objects or its marker, and adopts the unlisted
-// objects. It repairs no other damage, since a rebuild would hide the loss of the objects that only that damage shows.
+// completeManifest accepts the root of tenant if it was copied before its objects or its marker, and adopts the unlisted
+// objects. It never rebuilds a manifest, since that would hide the loss of the objects that only the manifest shows.
 func (r *Repairer) completeManifest(ctx context.Context, tenant string, lacksDocuments bool, report *CopyReport) error {
-	isOutdated, err := r.store.IsRootOutdated(ctx, tenant)
+	isAccepted, err := r.store.AcceptOutdatedRoot(ctx, tenant, lacksDocuments)
 	if err != nil {
 		return err
 	}
-	if isOutdated || lacksDocuments {
-		if err := r.RebuildManifest(ctx, tenant); err != nil {
-			return err
-		}
+	if isAccepted {
 		report.RebuiltTenants = []string{tenant}
 	}
 	return catalog.RetryConflicts(func() (err error) {
