@@ -75,6 +75,7 @@ func TestGrafanaRequests(t *testing.T) {
 			`{"detectedLabels":[{"label":"app","cardinality":1},{"label":"pod","cardinality":2},{"label":"service_name","cardinality":1}]}`},
 		{"patterns", "patterns", []string{pipeline, "step=10s"},
 			fmt.Sprintf(`"data":[{"pattern":"level=info took=<_> size=<_> ratio=<_> ok=<_>","level":"info","samples":[[%d,2]],"regexp":"^level=info took=`, baseTime.Unix())},
+		{"second-pattern", "patterns", []string{pipeline, "step=10s"}, `$"},{"pattern":`},
 		{"detected-fields", "detected_fields", []string{pipeline, rfc3339Start, rfc3339End}, `{"fields":[` +
 			`{"label":"app_extracted","type":"string","cardinality":1,"parsers":["json"],"jsonPath":["app"]},` +
 			`{"label":"detected_level","type":"string","cardinality":2,"parsers":null},` +

@@ -73,6 +73,8 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 			s.skipValue(depth)
 		case field == nil:
 			dst = transcodeUnknownMember(dst, s, descriptor, key, depth)
+		case field.Message() == keyValueDescriptor && s.peek() == '{' && !peekAttribute(s).hasValue:
+			dst = transcodeMistypedAttribute(dst, s, field, nil)
 		case field.IsList() && s.peek() == '[':
 			for range s.readElements() {
 				dst = transcodeField(dst, s, field, depth)
@@ -88,33 +90,52 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 	return dst, isMistyped
 }
 
-// transcodeMistypedAttribute appends a pair with tag for each member of an object. Beside "key", the first other member is the
-// value of that key. Anything but an object gets the name of field.
-func transcodeMistypedAttribute(dst []byte, s *jsonScanner, field protoreflect.FieldDescriptor) []byte {
+// attributeForm says how far an object resembles a KeyValue.
+type attributeForm struct {
+	key []byte
+	// hasValue means that the object has a key, and an AnyValue or a member of one.
+	hasValue bool
+}
+
+// peekAttribute consumes nothing.
+func peekAttribute(s *jsonScanner) (form attributeForm) {
+	if s.peek() != '{' {
+		return form
+	}
+	start := s.offset
+	for name := range s.readMembers() {
+		form.hasValue = form.hasValue || string(name) == "value" && s.peek() == '{' || isValueMember(name)
+		if text := s.readText(); string(name) == "key" {
+			form.key = text
+		}
+	}
+	if s.builder.err == nil {
+		s.offset = start
+	}
+	form.hasValue = form.hasValue && form.key != nil
+	return form
+}
+
+func isValueMember(name []byte) bool {
+	fields := anyValueDescriptor.Fields()
+	return fields.ByJSONName(viewString(name)) != nil || fields.ByTextName(viewString(name)) != nil
+}
+
+// transcodeMistypedAttribute appends an element of field for each member of an object or, unless key is nil, one with key for its
+// member of an AnyValue. Anything but an object gets the name of field.
+func transcodeMistypedAttribute(dst []byte, s *jsonScanner, field protoreflect.FieldDescriptor, key []byte) []byte {
 	tag := fieldTag(field.Number())<<3 | bytesType
 	if s.peek() != '{' {
 		return appendTextPair(dst, tag, []byte(field.Name()), s.readText())
 	}
-	start := s.offset
-	var key []byte
-	for name := range s.readMembers() {
-		if text := s.readText(); string(name) == "key" {
-			key = text
-		}
-	}
-	if s.builder.err != nil {
-		return dst
-	}
-	s.offset = start
 	for name := range s.readMembers() {
 		if len(dst) > s.builder.sizeLimit {
 			s.builder.fail(getSizeError(s.builder.sizeLimit))
 		}
-		if text := s.readText(); string(name) != "key" && text != nil {
-			if len(key) > 0 {
-				name, key = key, nil
-			}
+		if text := s.readText(); text != nil && key == nil {
 			dst = appendTextPair(dst, tag, name, text)
+		} else if text != nil && isValueMember(name) {
+			dst = appendTextPair(dst, tag, key, text)
 		}
 	}
 	return dst
@@ -159,7 +180,7 @@ func transcodeField(dst []byte, s *jsonScanner, field protoreflect.FieldDescript
 	dst, isMistyped := transcodeMessage(dst, s, field.Message(), depth+1)
 	if isMistyped && s.builder.err == nil {
 		if dst, s.offset = dst[:fieldStart], textStart; field.Message() == keyValueDescriptor {
-			return transcodeMistypedAttribute(dst, s, field)
+			return transcodeMistypedAttribute(dst, s, field, peekAttribute(s).key)
 		}
 		return appendBytesField(dst, valueStringTag, s.readText())
 	}

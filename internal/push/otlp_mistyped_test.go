@@ -18,10 +18,14 @@ func TestMistypedOTLPContainersAreKeptAsText(t *testing.T) {
 		checkEqual(t, expected, decodeRecord("[]", `"body":{`+value+`}`).Line)
 	}
 	for attributes, expected := range map[string]pairs{
-		`{"a":"b","c":{"d":1},"e":null}`:                      {"a": "b", "c": `{"d":1}`},
-		`[{"stringValue":"b","key":"a"}]`:                     {"a": "b"},
-		`[{"name":"a","value":"b"}]`:                          {"name": "a", "value": "b"},
-		`["a"]`:                                               {"attributes": "a"},
+		`{"a":"b","c":{"d":1},"e":null}`:                             {"a": "b", "c": `{"d":1}`},
+		`[{"stringValue":"b","key":"a"}]`:                            {"a": "b"},
+		`[{"name":"a","value":"b"}]`:                                 {"name": "a", "value": "b"},
+		`{"user":"a","key":"b"}`:                                     {"user": "a", "key": "b"},
+		`{"key":"a","value":"b","user":"c"}`:                         {"key": "a", "value": "b", "user": "c"},
+		`{"key":"a","value":{"stringValue":"b"}}`:                    {"a": "b"},
+		`[{"key":"a","later":1},{"key":"b","value":{"intValue":2}}]`: {"b": "2"},
+		`["a"]`: {"attributes": "a"},
 		`[{"key":"a","value":{"stringValue":"b"},"later":1}]`: {"a": "b"},
 	} {
 		checkEqual(t, expected, decodeRecord("[]", `"body":"line","attributes":`+attributes).Metadata)

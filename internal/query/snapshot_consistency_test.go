@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/block"
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
@@ -155,5 +157,28 @@ func TestRatioEndsBesideContinuousFlushes(t *testing.T) {
 	result, err := w.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(`sum(count_over_time({env="prod"}[1h])) / sum(count_over_time({env="prod"}[2h]))`))
 	if err != nil || !hasOnlyValue(result, 1) || listingCount != 2 {
 		t.Errorf("expected the value 1 after 2 listings, actual %v and error %v after %d", result.Series, err, listingCount)
+	}
+}
+
+func TestFlushDuringARatioRepeatsNoScanOfOlderObjects(t *testing.T) {
+	const text = `sum(last_over_time({env="prod"} | logfmt | unwrap n [1h])) / sum(last_over_time({env="prod"} | logfmt | unwrap n [2h]))`
+	var expectedLineCount int64
+	for readCount := range 4 {
+		w := newWorldOfObjects(t, time.Minute, 2*time.Minute)
+		var hasReadObject atomic.Bool
+		w.store.SetHook(func(_ context.Context, _ bucket.Operation, key string, run func() error) error {
+			hasReadObject.CompareAndSwap(false, strings.HasSuffix(key, ".data"))
+			return run()
+		})
+		w.sendPush(w.generatePush(1, 30*time.Minute, time.Nanosecond), 0)
+		w.runBeforeRead(readCount, func() {
+			if w.flushPartition(0, 0); hasReadObject.Load() {
+				t.Errorf("an object was scanned before read %d of a record, so the flush repeats that scan", readCount)
+			}
+		})
+		lineCount := w.checkQuery(t, text, logql.Steps{Start: testRange.Max, End: testRange.Max}).ProcessedLines
+		if expectedLineCount = cmp.Or(expectedLineCount, lineCount); lineCount != expectedLineCount {
+			t.Errorf("with a flush after %d reads, the statistics have %d lines; expected %d", readCount, lineCount, expectedLineCount)
+		}
 	}
 }

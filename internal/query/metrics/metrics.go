@@ -24,7 +24,7 @@
 // object of its base has left the manifest.
 //
 // Such a replan can add entries. So a query with several leaves or passes takes all of its snapshots from one snapshot.View, and
-// starts again after each replan.
+// after a replan scans the time range of its records again. Passes start again altogether.
 package metrics
 
 import (
@@ -38,6 +38,7 @@ import (
 	"ringlog/internal/query/control"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/status"
 	"ringlog/internal/version"
@@ -130,24 +131,17 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 			return err
 		}
 		request.retainedRange = scope.TimeRange
-		evaluate := func() (err error) {
-			if needsPasses {
-				result.Result, err = s.evaluateInPasses(ctx, query, &request)
-			} else {
-				result.Result, err = s.evaluateWhole(ctx, query, &request)
-			}
-			return err
-		}
 		if !needsPasses {
-			if len(metricPlan.Leaves()) > 1 {
-				err = query.RunWithView(ctx, scope.TimeRange, evaluate)
-			} else {
-				err = evaluate()
-			}
+			result.Result, err = s.evaluateWhole(ctx, query, &request)
 			needsPasses = metric.IsLimitError(err) && metricPlan.SupportsPasses()
 		}
 		if needsPasses {
-			err = query.RunWithView(ctx, scope.TimeRange, evaluate)
+			err = query.RunWithView(ctx, scope.TimeRange, func(*snapshot.View) error {
+				return query.RepeatUntilConsistent(ctx, func() (err error) {
+					result.Result, err = s.evaluateInPasses(ctx, query, &request)
+					return err
+				})
+			})
 		}
 		return err
 	})
@@ -170,24 +164,18 @@ func (r *Request) getLeafName(index int) leafName {
 	}
 }
 
-// evaluateWhole answers request with one scan for each leaf.
+// evaluateWhole answers request with one aggregate for each leaf.
 func (s *Service) evaluateWhole(ctx context.Context, query *plan.Query, request *Request) (result logql.Result, err error) {
 	metricPlan := request.Query.Metric
-	var partials []*logql.Partial
-	var finishedBytes int64
-	for index := range metricPlan.Leaves() {
-		name := request.getLeafName(index)
-		name.IsReduced = metricPlan.SupportsPasses()
-		partial, err := s.aggregateLeaf(ctx, query, request, name, finishedBytes)
-		if err != nil {
-			return result, err
-		}
-		partials = append(partials, partial)
-		finishedBytes += partial.Size()
-		if err := query.ReserveResult(finishedBytes); err != nil {
-			return result, err
-		}
+	aggregate := s.aggregateLeaves
+	if len(metricPlan.Leaves()) > 1 {
+		aggregate = s.aggregateLeavesInView
 	}
+	partials, err := aggregate(ctx, query, *request, 0)
+	if err != nil {
+		return result, err
+	}
+	finishedBytes := sumPartialSizes(partials)
 	err = query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
 		limits := s.config.getLimits(checkpoint)
 		limits.ReserveBytes = func(size int64) error { return query.ReserveWorkingMemory(finishedBytes + size) }

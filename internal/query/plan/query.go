@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
@@ -143,14 +144,28 @@ func (q *Query) RunWithCPU(ctx context.Context, step func(checkpoint func() erro
 	return q.coordinator.config.Scheduler.Run(ctx, q.getHeader(0).GetSlotRequest(), step)
 }
 
-// RunWithView calls work until all of its scopes, which must lie in timeRange, have had the same entries. It is for a result
-// that combines several scans of an entry, and is not safe for concurrent use.
-func (q *Query) RunWithView(ctx context.Context, timeRange model.TimeRange, work func() error) (err error) {
+// RunWithView makes the scopes of work, which must lie in timeRange, take their sources from one snapshot.View. work must scan only
+// within RepeatUntilConsistent. It is for a result that combines several scans of an entry, and is not safe for concurrent use.
+func (q *Query) RunWithView(ctx context.Context, timeRange model.TimeRange, work func(*snapshot.View) error) (err error) {
 	if q.view, err = q.coordinator.snapshots.OpenView(ctx, q.newSnapshotRequest(wire.Cell{TimeRange: timeRange})); err != nil {
 		return err
 	}
 	defer func() { q.view = nil }()
-	return q.view.Run(work)
+	return work(q.view)
+}
+
+// RepeatUntilConsistent calls scan until all of its scopes have had the same entries. Only the last call counts as scanned.
+func (q *Query) RepeatUntilConsistent(ctx context.Context, scan func() error) error {
+	initial := q.getStatistics()
+	return q.view.Run(func() error {
+		current := q.getStatistics()
+		discarded := wire.Statistics{ProcessedBytes: initial.ProcessedBytes - current.ProcessedBytes, ProcessedLines: initial.ProcessedLines - current.ProcessedLines}
+		q.addStatistics(discarded)
+		if err := control.AddScannedBytes(ctx, discarded.ProcessedBytes); err != nil {
+			return err
+		}
+		return scan()
+	})
 }
 
 // TrackSources takes the first snapshot of scope. A query uses one tracker at a time.

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 
 	"ringlog/internal/bucket"
@@ -31,6 +32,20 @@ func (r *Reader) OpenView(ctx context.Context, request Request) (*View, error) {
 	request.omitsTenantObjects = true
 	tracker, err := r.TrackSources(ctx, request)
 	return &View{tracker: tracker}, err
+}
+
+// DivideTimeRange returns the part of the view's range from its first record on, and then the earlier part, unless one is empty.
+// Records disappear within seconds, so work that runs for each part in this order repeats only the first.
+func (v *View) DivideTimeRange() []model.TimeRange {
+	whole := v.tracker.GetSnapshot()
+	firstTimestamp := int64(math.MaxInt64)
+	for _, record := range whole.Records {
+		firstTimestamp = min(firstTimestamp, record.TimeRange.Min)
+	}
+	if len(whole.Records) == 0 || firstTimestamp <= whole.TimeRange.Min {
+		return []model.TimeRange{whole.TimeRange}
+	}
+	return []model.TimeRange{{Min: firstTimestamp, Max: whole.TimeRange.Max}, {Min: whole.TimeRange.Min, Max: firstTimestamp - 1}}
 }
 
 // Run calls work until one call has seen no replan.

@@ -12,7 +12,9 @@ also has later entries. So a replan restarts the whole query. A filter on arriva
 A restart must not meet new records each time. A replan already dropped them, except in a partition that had lost a level-0 section. It now drops those too if the new manifest names that section, and keeps
 all if the manifest is older than the previous one.
 
-**Cost.** A query with several range functions or passes starts again if a record of its listing is flushed before its last scan: typically once if it runs for seconds on a large tenant. A query with one
-range function is unchanged.
+**A regression.** A second independent tester (a model) found that the restart made a query of 70% of its timeout fail in 9 of 12 tries beside 100 lines/s, and that the discarded scan counted toward
+`max_query_bytes`. The range is now cut at its first record. All leaves scan the later part first, and only that is repeated. Discarded scans leave the statistics.
 
-**Test.** `TestRangeFunctionsAndPassesSeeOneSnapshot` pushes after each listing, and moves the data under the query.
+**Cost.** A query with several range functions scans two parts. Backdated pushes widen the repeated part, and a query in passes starts again altogether. A query with one range function is unchanged.
+
+**Tests.** `TestRangeFunctionsAndPassesSeeOneSnapshot` pushes after each listing, and moves the data under the query. `TestFlushDuringARatioRepeatsNoScanOfOlderObjects`.
