@@ -159,10 +159,11 @@ func (s *alertStore) detectChange(ctx context.Context, timeout time.Duration) er
 }
 
 // needsSave also holds if the object is far larger than state, so that the objects of a tenant are bounded as its alerts are.
+// The stored time covers each resolution, so that no other node repeats the evaluations of an alert that has ended.
 func (s *alertStore) needsSave(state *groupState) bool {
 	known := s.known.Load()
-	return known == nil || known.needsRewrite || known.stateDigest != state.summary.stateDigest || known.size > 2*state.summary.size ||
-		state.summary.hasPending && state.time.Sub(known.time).Abs() >= pendingSaveInterval
+	return known == nil || known.needsRewrite || state.hasResolutionAfter(known.time) || known.stateDigest != state.summary.stateDigest ||
+		known.size > 2*state.summary.size || state.summary.hasPending && state.time.Sub(known.time).Abs() >= pendingSaveInterval
 }
 
 // save writes state, unless that is stored or outdated.

@@ -98,6 +98,9 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	// A ping that fails leaves the answer false.
 	_ = parallel.Runner{}.RunTasks(len(peers), maxParallelRequests, func(index int) (err error) {
 		*answers[peers[index]], err = r.askCandidate(ctx, peers[index], r.hasBucketAccessFor(true, bucketRecoveryDelay))
+		if err == nil && !*answers[peers[index]] {
+			r.declineTime.Store(new(r.config.Clock.Now()))
+		}
 		return err
 	})
 	isAssigned := map[string]bool{}

@@ -43,6 +43,8 @@ const (
 	testFor      = 20 * time.Second
 	// requestLatency is the duration of a query, and of a request to the bucket.
 	requestLatency = 20 * time.Millisecond
+	// timeoutExpression is a query that fails on every node.
+	timeoutExpression = "timeout"
 )
 
 var errCutOff = status.Errorf(status.Unavailable, "the node is cut off")
@@ -221,6 +223,9 @@ func (n *testNode) runQuery(_ context.Context, _, expression string, instant tim
 	time.Sleep(requestLatency)
 	if n.waitWhilePaused(); n.peerLoss.isOn.Load() {
 		return result, errCutOff
+	}
+	if expression == timeoutExpression {
+		return result, status.Errorf(status.Timeout, "the query has timed out")
 	}
 	if value, err := strconv.ParseFloat(expression, 64); err == nil {
 		return logql.Result{Series: []logql.Series{{Points: []logql.Point{{Timestamp: instant.UnixNano(), Value: value}}}}}, nil

@@ -46,6 +46,45 @@ func TestAlertsAreResentEveryMinuteWhateverTheInterval(t *testing.T) {
 	})
 }
 
+func TestSentAlertLastsFourMinutesOrFourIntervals(t *testing.T) {
+	for interval, expected := range map[time.Duration]time.Duration{time.Second: 4 * time.Minute, time.Hour: 4 * time.Hour} {
+		runCluster(t, listOnePod, func(c *testCluster) {
+			c.storeGroup(newGroupWithInterval(interval))
+			time.Sleep(10 * time.Second)
+			received := c.listNotifications("first.invalid")[0]
+			require.Equal(c.t, expected, received.EndsAt.Sub(received.time))
+		})
+	}
+}
+
+func TestEditKeepsQueuedSamplesWhileAQueryFails(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		c.storeGroup(Group{Name: "failing", Interval: prometheusmodel.Duration(time.Second), Rules: []Rule{{Alert: "B", Expression: timeoutExpression}}})
+		c.storeGroup(newTestGroup(0))
+		time.Sleep(10 * time.Second)
+		c.hungReceivers["samples.invalid"].set(true)
+		outageTime := getSchedule(newTestGroup(0)).getFollowingTime(time.Now())
+		time.Sleep(37 * time.Second)
+		c.storeGroup(newTestGroup(1))
+		time.Sleep(time.Second)
+		c.hungReceivers["samples.invalid"].set(false)
+		endTime := time.Now()
+		time.Sleep(time.Minute)
+		c.checkSamples(outageTime, endTime, nil)
+	})
+}
+
+func TestDurationOfFailedQueriesDoesNotCountTowardFor(t *testing.T) {
+	e := newTestEvaluator(t)
+	runner := e.newRunner()
+	e.evaluate(runner, 0, "a")
+	e.queryErr = context.DeadlineExceeded
+	require.Equal(t, "err pending", e.evaluate(runner, 1))
+	e.queryErr, runner.durations = nil, [2]time.Duration{5 * time.Minute, 5 * time.Minute}
+	require.Equal(t, "ok pending", e.evaluate(runner, 6, "a"))
+	require.Equal(t, "ok firing 11", e.evaluate(runner, 7, "a"))
+}
+
 func TestResolutionIsRepeatedUntilTheAlertHasExpired(t *testing.T) {
 	var endTime atomic.Pointer[time.Time]
 	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {

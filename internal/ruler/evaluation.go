@@ -23,7 +23,7 @@ const (
 	resultLockTimeout        = time.Second
 )
 
-// maxCatchUpDelay bounds how long a group that stays behind its schedule publishes nothing.
+// maxCatchUpDelay bounds how long a group that is behind its schedule, or in its first evaluation, publishes nothing.
 const maxCatchUpDelay = 15 * time.Second
 
 var errAlertLockTimeout = errors.New("another group of the tenant is building its alerts")
@@ -37,11 +37,14 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 			g.operations.WithLabelValues("evaluate", "missed").Add(float64(missedCount) * float64(len(g.group.Rules)))
 		}
 	}
+	defer func() { g.unpublishedDuration += time.Since(g.startTime) }()
+	cancelPublication := g.schedulePublication(ctx)
 	rules, releaseRules, err := g.borrowRules(ctx)
 	defer releaseRules()
 	g.textErr = err
 	outcomes := make([]ruleOutcome, len(rules))
-	if g.evaluateAlertingRules(ctx, rules, evaluationTime, outcomes); ctx.Err() != nil {
+	g.evaluateAlertingRules(ctx, rules, evaluationTime, outcomes)
+	if cancelPublication(); ctx.Err() != nil {
 		return
 	}
 	// Another node may have sent later states than those of a catch-up.
@@ -60,23 +63,27 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 		g.countOutcome("evaluate", outcome.err)
 	}
 	g.last.Store(&evaluation{evaluationTime, g.state.alerts, outcomes})
-	g.unpublishedDuration += time.Since(g.startTime)
 	g.needsCatchUp, g.durations = true, [2]time.Duration{time.Since(g.startTime), g.durations[0]}
 }
 
 // evaluateAlertingRules advances state to evaluationTime, unless ctx ends. `for` counts only the time that queries have covered.
 func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, evaluationTime time.Time, outcomes []ruleOutcome) {
 	next, evaluatedSince, hasFailedQuery := groupAlerts{}, map[string]time.Time{}, false
-	unevaluatedDuration := g.getUnevaluatedDuration(evaluationTime)
 	for index, key := range g.ruleKeys {
 		rule := rules[index]
 		if rule.Alert == "" || ctx.Err() != nil {
 			continue
 		}
+		since, hasSucceeded := g.state.evaluatedSince[key]
+		unevaluatedDuration := g.getUnevaluatedDuration(evaluationTime)
+		if !hasSucceeded {
+			// The duration of a failed query covers no time, even in an overloaded group.
+			unevaluatedDuration = max(evaluationTime.Sub(g.state.time)-g.group.getInterval(), 0)
+		}
 		alerts, outcome := g.evaluateAlertingRule(ctx, rule, g.state.alerts[key].delayPending(unevaluatedDuration), evaluationTime)
 		if outcomes[index] = outcome; outcome.err != nil && !errors.Is(outcome.err, errSeriesLimit) {
 			alerts = g.state.alerts[key].delayPending(evaluationTime.Sub(g.state.time))
-		} else if since, exists := g.state.evaluatedSince[key]; exists && unevaluatedDuration == 0 {
+		} else if hasSucceeded && unevaluatedDuration == 0 {
 			evaluatedSince[key] = since
 		} else {
 			evaluatedSince[key] = evaluationTime
@@ -145,8 +152,8 @@ func (g *groupRunner) evaluateRule(ctx context.Context, rule Rule, evaluationTim
 	defer releaseOnce()
 	series, err := g.querySeries(queryCtx, rule, evaluationTime)
 	if err != nil {
-		// The node may be cut off, and miss announcements.
-		if g.invalidateRules(); !g.config.CanReadBucket() {
+		// The node may be cut off, and miss announcements. That is no interruption: the query may fail on every node.
+		if g.invalidationCount.Add(1); !g.config.CanReadBucket() {
 			_ = g.detectIsolation(ctx) // The rule has the error of its query.
 		}
 		return ruleOutcome{err: err, isQueryError: true}

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	prometheusmodel "github.com/prometheus/common/model"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/require"
@@ -35,8 +38,15 @@ func TestTakeoverPerformsTheMissedEvaluations(t *testing.T) {
 		successor.advance(t.Context())
 	}
 	require.Equal(t, []int{20, 21, 22, 23, 24, 25}, seconds)
-	notifications := successor.listNotifications(successor.published.Load())
-	require.Equal(t, []int{22, 23}, []int{notifications[0].StartsAt.Second(), notifications[0].EndsAt.Second()})
+	require.NoError(t, successor.store.save(t.Context(), successor.published.Load()))
+	sender := &alertSender{groupRunner: successor, baseURL: e.ruler.getAlertmanagerURLs("acme")[0]}
+	// The receiver gets the alert as firing, and then its resolution.
+	for _, expectedEnd := range []time.Duration{25*time.Second + resendInterval, 23 * time.Second} {
+		require.Value(sender.sendAlerts(t.Context()))
+		require.Equal(t, 1, len(e.notifications))
+		require.Equal(t, []time.Duration{22 * time.Second, expectedEnd},
+			[]time.Duration{e.notifications[0].StartsAt.Sub(startTime), e.notifications[0].EndsAt.Sub(startTime)})
+	}
 }
 
 func TestFailedReadAtATakeoverDoesNotResetFor(t *testing.T) {
@@ -60,6 +70,102 @@ func TestUnchangedAlertsCostNoBucketRequest(t *testing.T) {
 	e.ruler.config.Bucket = unreadableBucket{}
 	require.Equal(t, "ok firing 7", e.evaluate(runner, 3, "a"))
 	require.Equal(t, false, runner.store.isUnreachable.Load())
+}
+
+func TestUnchangedPendingAlertsAreStoredOncePerSaveInterval(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newGroupWithInterval(time.Second)
+		group.Rules[0].For = prometheusmodel.Duration(time.Hour)
+		c.storeGroup(group)
+		// The count begins and ends between two evaluations.
+		time.Sleep(time.Until(getSchedule(group).getFollowingTime(time.Now())) + time.Minute + 500*time.Millisecond)
+		var requestCount atomic.Int64
+		c.store.SetHook(func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
+			if strings.HasPrefix(key, alertsPrefix) {
+				requestCount.Add(1)
+			}
+			return apply()
+		})
+		time.Sleep(12 * pendingSaveInterval)
+		// Each save is a GET and a PUT.
+		require.Equal(c.t, 2*12, requestCount.Load())
+	})
+}
+
+func TestEvaluatorWithOutdatedRulesDoesNotResetFor(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newGroupWithInterval(testInterval)
+		group.Rules[0].For = prometheusmodel.Duration(2 * time.Minute)
+		c.storeGroup(group)
+		time.Sleep(10 * time.Second)
+		// The node misses the edit, and resumes its evaluations with the previous rule.
+		c.nodes[0].pause.set(true)
+		time.Sleep(takeoverTimeout)
+		group.Rules[0].Alert = "Edited"
+		c.storeGroup(group)
+		// The restart ends the repetition of the announcement.
+		c.nodes[2].stop()
+		c.nodes[2].start()
+		time.Sleep(time.Minute)
+		c.nodes[0].pause.set(false)
+		time.Sleep(time.Minute + 2*testInterval)
+		received := c.listNotifications("first.invalid")
+		require.Equal(c.t, 1, len(received))
+		require.Equal(c.t, "Edited", received[0].Labels["alertname"])
+	})
+}
+
+func TestAlertThatFiresOnlyDuringATakeoverIsSentOnceAsFiring(t *testing.T) {
+	var pauseTime atomic.Pointer[time.Time]
+	runCluster(t, func(instant time.Time) []string {
+		if start := pauseTime.Load(); start != nil && instant.After(*start) && instant.Sub(*start) <= 10*time.Second {
+			return []string{instant.String()}
+		}
+		return nil
+	}, func(c *testCluster) {
+		c.storeGroup(newGroupWithInterval(time.Second))
+		time.Sleep(10*time.Second + 500*time.Millisecond)
+		pauseTime.Store(new(time.Now()))
+		c.nodes[0].pause.set(true)
+		time.Sleep(20 * time.Second)
+		c.nodes[0].pause.set(false)
+		time.Sleep(time.Minute)
+		statesByPod := map[string][]bool{}
+		for _, item := range c.listNotifications("first.invalid") {
+			statesByPod[item.Labels["pod"]] = append(statesByPod[item.Labels["pod"]], item.isFiring())
+		}
+		require.Equal(c.t, 10, len(statesByPod))
+		for _, states := range statesByPod {
+			require.Equal(c.t, []bool{true, false}, slices.Compact(states))
+		}
+	})
+}
+
+func TestAlertsAreResentDuringTheFirstEvaluationOfARunner(t *testing.T) {
+	for name, replaceRunner := range map[string]func(*testCluster){
+		"takeover": func(c *testCluster) { c.nodes[0].stop() },
+		"edit":     func(c *testCluster) { c.storeGroup(newGroupWithInterval(2 * testInterval)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var isSlow atomic.Bool
+			runCluster(t, func(time.Time) []string {
+				if isSlow.Load() {
+					time.Sleep(2 * alertLifetime)
+				}
+				return []string{"a"}
+			}, func(c *testCluster) {
+				c.storeGroup(newGroupWithInterval(testInterval))
+				time.Sleep(10*time.Second + 500*time.Millisecond)
+				isSlow.Store(true)
+				replaceRunner(c)
+				earlierCount := len(c.listNotifications("first.invalid"))
+				time.Sleep(alertLifetime)
+				require.Equal(c.t, 4, len(c.listNotifications("first.invalid"))-earlierCount)
+				evaluator := c.nodes[slices.IndexFunc(c.nodes, (*testNode).isReachable)].ruler.Load()
+				require.Equal(c.t, 1, len(require.Value(evaluator.serveStatus(c.t.Context(), "acme"))[0].Rules[0].Alerts))
+			})
+		})
+	}
 }
 
 func TestCorruptAlertsAreReplaced(t *testing.T) {
@@ -107,6 +213,30 @@ func TestEvaluatorWithFailedQueriesSendsNoAlertThatItsSuccessorHasResolved(t *te
 	require.Equal(t, "err inactive 3", e.evaluate(successor, 3, "b", "c", "d"))
 	state, err := isolated.getConfirmedState(t.Context())
 	require.Equal(t, []any{true, nil}, []any{state == nil, err})
+}
+
+func TestEvaluationWithOutdatedRulesDoesNotReplaceTheStoredAlerts(t *testing.T) {
+	e := newTestEvaluator(t)
+	group := require.Value(parseTestGroup(exampleGroup))
+	group.Rules[0].Alert = "Previous"
+	outdated, successor := e.newRunnerOfGroup(e.newRunner().tenantRunner, group), e.newRunner()
+	e.evaluate(successor, 0, "a")
+	e.evaluate(successor, 1, "a")
+	e.now.Store(new(getMinuteTime(2)))
+	outdated.advance(t.Context())
+	// The requested read finds the edit, and stops the runner.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	require.Equal(t, 1, len(outdated.reloadSignal))
+	<-outdated.reloadSignal
+	outdated.nextRead.Store(new(make(chan struct{})))
+	go func() {
+		<-outdated.reloadSignal
+		cancel()
+	}()
+	_, err := outdated.saveAlerts(ctx)
+	require.Equal(t, true, errors.Is(err, context.Canceled))
+	require.Equal(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
 }
 
 func TestEvaluatorWithOutdatedRulesReadsThemBeforeItEvaluates(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,7 @@ type groupRunner struct {
 	text     groupText
 	ruleKeys []string
 	workers  workerPool
-	// published is the input of the workers. It is nil before the first evaluation.
+	// published is the input of the workers. It is nil until the first publication.
 	published atomic.Pointer[groupState]
 	last      atomic.Pointer[evaluation]
 	// needsLoad makes the next evaluation read the stored alerts first.
@@ -40,8 +41,6 @@ type groupRunner struct {
 	needsCatchUp bool
 	// startTime is when the latest evaluation began, which may be long after it was due.
 	startTime time.Time
-	// unpublishedDuration is the time in evaluations since the last publishState.
-	unpublishedDuration time.Duration
 	// textErr is set if the latest evaluation lacks the texts of its rules.
 	textErr error
 	// durations are those of the last two evaluations.
@@ -50,17 +49,22 @@ type groupRunner struct {
 	stop func()
 }
 
-// groupResources is what the runner of a group's next version takes over. It belongs to the goroutine of run, except for store.
+// groupResources is what the runner of a group's next version takes over. It belongs to the goroutine of run, except for store and
+// sentTimes.
 type groupResources struct {
 	store                                     *alertStore
 	state                                     groupState
 	ruleMemory, alertMemory, resolutionMemory allocation
 	sampleQueues                              map[string]*sampleQueue
+	// unpublishedDuration is the time in evaluations since the last publishState.
+	unpublishedDuration time.Duration
+	// sentTimes holds, by the URL of an Alertmanager, the time.Time of the last state that it has received.
+	sentTimes sync.Map
 }
 
 func (t *tenantRunner) newGroupResources(id groupID) *groupResources {
 	return &groupResources{
-		store: newAlertStore(t, id), sampleQueues: map[string]*sampleQueue{},
+		store: newAlertStore(t, id), sampleQueues: map[string]*sampleQueue{}, state: groupState{predecessorTime: t.predecessorTime},
 		ruleMemory:  allocation{account: &t.ruleAccount},
 		alertMemory: allocation{account: &t.alertAccount}, resolutionMemory: allocation{account: &t.resolutionAccount},
 	}
@@ -70,7 +74,7 @@ func (r *groupResources) releaseMemory() {
 	r.ruleMemory.setSize(0)
 	r.alertMemory.setSize(0)
 	r.resolutionMemory.setSize(0)
-	r.dropSamples()
+	r.dropSamplesAfter(time.Time{})
 }
 
 func (t *tenantRunner) newGroupRunner(id groupID, group Group, resources *groupResources) *groupRunner {
@@ -178,6 +182,8 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 			g.state = groupState{time: g.state.time}
 			g.setAlerts(nil, g.state.time)
 		}
+		last := g.last.Load()
+		g.last.Store(&evaluation{last.time, g.state.alerts, last.outcomes})
 	})
 	if g.state.changeCount, g.state.isUnverified = changeCount, err != nil; err != nil && ctx.Err() == nil {
 		g.workers.logger.Warn("cannot read the stored alerts", "error", err)
@@ -187,6 +193,9 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 
 func (g *groupRunner) adoptAlerts(object storedAlerts) {
 	alerts, stateTime := g.mergeStored(object)
+	if object.Time.After(g.state.predecessorTime) {
+		g.state.predecessorTime = object.Time
+	}
 	// An evaluation would drop the alerts of a rule whose edit this node has missed.
 	if slices.ContainsFunc(slices.Collect(maps.Keys(alerts)), func(key string) bool { return !slices.Contains(g.ruleKeys, key) }) {
 		g.invalidateRules()
@@ -210,8 +219,25 @@ func (g *groupRunner) setAlerts(alerts groupAlerts, stateTime time.Time) {
 }
 
 func (g *groupRunner) publishState(ctx context.Context) {
-	state := g.state
 	g.unpublishedDuration = 0
+	g.publishSnapshot(ctx, g.state)
+}
+
+// schedulePublication publishes the adopted or inherited alerts if their first evaluation outlasts maxCatchUpDelay, so that they
+// do not expire in Alertmanager. The result cancels the publication, or waits for it.
+func (g *groupRunner) schedulePublication(ctx context.Context) (cancel func()) {
+	state, delay := g.state, maxCatchUpDelay-g.unpublishedDuration
+	if published := g.published.Load(); published != nil && published.changeCount == state.changeCount || state.getNotificationDigest() == 0 {
+		return func() {}
+	}
+	return startTask(ctx, func(timerCtx context.Context) {
+		if wait.Sleep(timerCtx, delay) {
+			g.publishSnapshot(ctx, state)
+		}
+	})
+}
+
+func (g *groupRunner) publishSnapshot(ctx context.Context, state groupState) {
 	g.published.Store(&state)
 	if g.needsSave(&state) || g.store.isUnreachable.Load() {
 		g.workers.wakeWorker(ctx, workerID{operation: "store_alerts"}, g.saveAlerts)

@@ -29,6 +29,8 @@ type groupState struct {
 	summary alertSummary
 	// resolutions holds the alerts that have recently stopped firing, by the text of their labels.
 	resolutions map[string]resolution
+	// predecessorTime is the time up to which another node was responsible for the notifications.
+	predecessorTime time.Time
 	// evaluatedSince holds, for each rule whose last query has succeeded on this node, the time from which every due one has.
 	evaluatedSince map[string]time.Time
 	hasFailedQuery bool

@@ -129,7 +129,7 @@ func TestQueuedSamplesStayWithinTheLimit(t *testing.T) {
 		queue.addRequest(&sampleRequest{body: make([]byte, maxAccountBytes/4), startTime: time.Now(), failureCount: failureCount})
 	}
 	require.Equal(t, []int{3, 7, 7}, []int{len(queue.requests), dropCount, int(failureCount.Load())})
-	queue.dropAll()
+	queue.dropAfter(time.Time{})
 	require.Equal(t, 0, queue.account.quota.usedBytes.Load())
 }
 

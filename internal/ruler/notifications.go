@@ -11,14 +11,19 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/wait"
 )
 
 const (
-	// resendInterval is how often unchanged alerts are sent. Alertmanager resolves an alert that it has not received for
-	// alertLifetime, so a failover has that long. A resolution is repeated for longer.
-	resendInterval     = time.Minute
-	alertLifetime      = 4 * resendInterval
-	resolutionLifetime = alertLifetime + resendInterval
+	// resendInterval is how often unchanged alerts are sent.
+	resendInterval = time.Minute
+	// alertLifetime is the minimum of getAlertLifetime.
+	alertLifetime = 4 * resendInterval
+	// replayDuration is how long a replayed alert fires before its resolution is sent, so that Alertmanager can notify.
+	replayDuration = time.Second
+	// savePollInterval is how often a replay checks whether its state is stored.
+	savePollInterval = 20 * time.Millisecond
 
 	notificationBatchSize = 256
 	// changeDetectionTimeout bounds each wait of a delivery for the bucket.
@@ -40,6 +45,12 @@ type resolution struct {
 	expiresAt time.Time
 }
 
+// getAlertLifetime returns the time after which Alertmanager resolves an alert that it has not received again, so a failover has
+// that long. A resolution is repeated for longer.
+func (g *groupRunner) getAlertLifetime() time.Duration {
+	return max(alertLifetime, 4*g.group.getInterval())
+}
+
 // newNotification starts at the first evaluation in which alert has fired. An edit of the group can put that after stateTime.
 func (g *groupRunner) newNotification(rule Rule, alert Alert, stateTime, endTime time.Time) notification {
 	interval := g.group.getInterval()
@@ -51,7 +62,7 @@ func (g *groupRunner) newNotification(rule Rule, alert Alert, stateTime, endTime
 }
 
 // advanceResolutions returns the resolutions after previous has become alerts. The earlier ones fill at most half of the
-// tenant's account. Alertmanager resolves the alert of an omitted one after alertLifetime.
+// tenant's account. Alertmanager resolves the alert of an omitted one after getAlertLifetime.
 func (g *groupRunner) advanceResolutions(previous, alerts groupAlerts, stateTime time.Time) map[string]resolution {
 	resolutions, size := map[string]resolution{}, 0
 	maxBytes := g.resolutionMemory.size + g.resolutionMemory.account.getFreeBytes()
@@ -64,7 +75,7 @@ func (g *groupRunner) advanceResolutions(previous, alerts groupAlerts, stateTime
 		for labels, alert := range previous[key] {
 			if alert.State == stateFiring && alerts[key][labels].State != stateFiring {
 				ended := g.newNotification(g.group.Rules[index], alert, stateTime, stateTime)
-				add(labels, resolution{ended, alert.measureBytes(), time.Now().Add(resolutionLifetime)})
+				add(labels, resolution{ended, alert.measureBytes(), time.Now().Add(g.getAlertLifetime() + resendInterval)})
 			}
 		}
 	}
@@ -84,6 +95,15 @@ func (s *groupState) getNotificationDigest() uint64 {
 		digest += xxh3.HashStringSeed(labels, uint64(item.EndsAt.UnixNano()))
 	}
 	return digest
+}
+
+func (s *groupState) hasResolutionAfter(instant time.Time) bool {
+	for _, item := range s.resolutions {
+		if item.EndsAt.After(instant) && !item.EndsAt.After(s.time) {
+			return true
+		}
+	}
+	return false
 }
 
 // listNotifications omits each resolution whose labels fire again, in any group: Alertmanager knows an alert only by its labels.
@@ -108,7 +128,7 @@ func (g *groupRunner) listNotifications(state *groupState) (notifications []noti
 	for _, item := range resolutions {
 		notifications = append(notifications, item.notification)
 	}
-	endTime := g.config.Clock.Now().Add(alertLifetime).UTC()
+	endTime := g.config.Clock.Now().Add(g.getAlertLifetime()).UTC()
 	for index, key := range g.ruleKeys {
 		for _, alert := range state.alerts[key] {
 			if alert.State == stateFiring {
@@ -140,6 +160,7 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	if delay := s.getSuccessorDelay(state); delay > 0 {
 		return delay, nil
 	}
+	s.waitForSave(ctx, state)
 	state, err := s.getConfirmedState(ctx)
 	if err != nil || state == nil {
 		return resendInterval, err
@@ -150,7 +171,9 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	}
 	sendTime := time.Now()
 	s.sentDigest = 0
-	for batch := range slices.Chunk(s.listNotifications(state), notificationBatchSize) {
+	notifications := s.listNotifications(state)
+	isReplay := s.replayUnsentAlerts(state, notifications)
+	for batch := range slices.Chunk(notifications, notificationBatchSize) {
 		body, err := json.Marshal(batch)
 		if err == nil {
 			err = s.deliver(ctx, operationSendAlerts, s.baseURL.JoinPath("api/v2/alerts"), http.Header{"Content-Type": {"application/json"}}, body)
@@ -159,8 +182,48 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
+	if s.sentTimes.Store(s.baseURL.String(), state.time); isReplay {
+		wait.Sleep(ctx, replayDuration)
+		return 0, nil
+	}
 	s.sentDigest, s.sendTime = state.getNotificationDigest(), sendTime
 	return max(resendInterval-time.Since(sendTime), 0), nil
+}
+
+// isUnsentResolution reports whether item has recently ended an alert that no node has sent as firing, as in a catch-up.
+func (s *alertSender) isUnsentResolution(state *groupState, item notification) bool {
+	value, _ := s.sentTimes.Load(s.baseURL.String())
+	sentTime, _ := value.(time.Time)
+	return item.StartsAt.After(sentTime) && item.StartsAt.After(state.predecessorTime) && item.StartsAt.Before(item.EndsAt) &&
+		!item.EndsAt.After(state.time) && state.time.Sub(item.EndsAt) <= catchUpWindow
+}
+
+func (s *alertSender) isStored(item notification) bool {
+	known := s.store.known.Load()
+	return known != nil && !known.time.Before(item.EndsAt)
+}
+
+// waitForSave waits for up to changeDetectionTimeout until replayUnsentAlerts can replay all alerts of state.
+func (s *alertSender) waitForSave(ctx context.Context, state *groupState) {
+	deadline := time.Now().Add(changeDetectionTimeout)
+	for _, item := range state.resolutions {
+		for s.isUnsentResolution(state, item.notification) && !s.isStored(item.notification) {
+			if s.store.isUnreachable.Load() || time.Now().After(deadline) || !wait.Sleep(ctx, savePollInterval) {
+				return
+			}
+		}
+	}
+}
+
+// replayUnsentAlerts turns each unsent resolution in notifications into a firing alert, since Alertmanager ignores an alert that it
+// receives only as resolved. If several nodes have evaluated the alert, only the one that has stored its end replays it.
+func (s *alertSender) replayUnsentAlerts(state *groupState, notifications []notification) (isReplay bool) {
+	for index, item := range notifications {
+		if s.isUnsentResolution(state, item) && s.isStored(item) && !s.isOutdated(state) {
+			notifications[index].EndsAt, isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), true
+		}
+	}
+	return isReplay
 }
 
 // getSuccessorDelay returns how long a state that lacks the latest due evaluation waits for it. All nodes have the same schedule, so

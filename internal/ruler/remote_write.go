@@ -81,7 +81,7 @@ func (g *groupRunner) wakeSampleSender(ctx context.Context, queue *sampleQueue) 
 // sendSamples sends the oldest request of queue, by version 1 of Prometheus's remote-write protocol.
 func (g *groupRunner) sendSamples(ctx context.Context, queue *sampleQueue) (time.Duration, error) {
 	if !containsURL(g.getRemoteWriteURLs(g.tenant), queue.endpoint) {
-		queue.dropAll()
+		queue.dropAfter(time.Time{})
 	}
 	request := queue.getOldest()
 	if request == nil {
@@ -100,9 +100,9 @@ func (g *groupRunner) sendSamples(ctx context.Context, queue *sampleQueue) (time
 	return 0, nil
 }
 
-func (r *groupResources) dropSamples() {
+func (r *groupResources) dropSamplesAfter(instant time.Time) {
 	for _, queue := range r.sampleQueues {
-		queue.dropAll()
+		queue.dropAfter(instant)
 	}
 }
 

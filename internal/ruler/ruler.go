@@ -82,6 +82,8 @@ type Ruler struct {
 	hasAssignments atomic.Bool
 	// handoverTime is when this node last left its tenants to a candidate that can read the bucket.
 	handoverTime atomic.Pointer[time.Time]
+	// declineTime is when a running candidate last left its tenants to this node.
+	declineTime  atomic.Pointer[time.Time]
 	bucketAccess atomic.Pointer[bucketAccess]
 	// isDeliveryAllowed is set once this node has found no delivery hold.
 	isDeliveryAllowed                                   atomic.Bool
@@ -112,6 +114,7 @@ func New(config Config) *Ruler {
 	}
 	r.documents = memory.NewCache[documentKey, Namespaces](config.Memory)
 	r.documentBytes, r.borrowedTextBytes = semaphore.NewWeighted(maxParallelDocumentBytes), semaphore.NewWeighted(maxBorrowedTextBytes)
+	r.declineTime.Store(&time.Time{})
 	r.latestListing.Store(&listing{})
 	r.ruleQuota = quota{ruler: r, divisor: ruleQuotaDivisor}
 	r.alertQuota = quota{ruler: r, divisor: alertQuotaDivisor}

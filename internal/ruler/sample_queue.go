@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,10 +68,18 @@ func (q *sampleQueue) removeOldest() {
 	q.requests[0], q.requests = nil, q.requests[1:]
 }
 
-func (q *sampleQueue) dropAll() {
+// dropAfter drops the requests of the evaluations that began after instant.
+func (q *sampleQueue) dropAfter(instant time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	index := slices.IndexFunc(q.requests, func(request *sampleRequest) bool { return request.startTime.After(instant) })
+	if index < 0 {
+		return
+	}
+	retained := slices.Clone(q.requests[:index])
+	q.requests = q.requests[index:]
 	q.dropWhile(func(*sampleRequest) bool { return true })
+	q.requests = retained
 }
 
 // getOldest returns nil if no request is left within maxSampleAge.

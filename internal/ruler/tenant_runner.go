@@ -25,6 +25,10 @@ type tenantRunner struct {
 	reloadSignal wait.Signal
 	// isTakeover is set if an earlier candidate has just stopped answering.
 	isTakeover bool
+	// predecessorTime is the declineTime at the start. Until then, a candidate without the bucket has sent alerts that it has not stored.
+	predecessorTime time.Time
+	// readTime is when the last successful read of the rules began. It belongs to the goroutine of run.
+	readTime time.Time
 	// groups points to an immutable map, which is nil until the rules have been read.
 	groups                                       atomic.Pointer[map[groupID]*groupRunner]
 	ruleAccount, alertAccount, resolutionAccount account
@@ -34,6 +38,8 @@ type tenantRunner struct {
 	alertLock, objectSlots *semaphore.Weighted
 	// invalidationCount counts the events in which this node may have missed an edit. The rules were read after the first verifiedCount.
 	invalidationCount, verifiedCount atomic.Int64
+	// interruptionCount is the invalidationCount of the last event other than a failed query.
+	interruptionCount atomic.Int64
 	// isolationTime is when EnsureCurrent has last failed.
 	isolationTime  atomic.Pointer[time.Time]
 	appliedVersion atomic.Uint64
@@ -47,7 +53,7 @@ func newTenantRunner(r *Ruler, tenant string) *tenantRunner {
 	t := &tenantRunner{
 		Ruler: r, tenant: tenant, deletionID: r.config.GetLifecycle(tenant).GetTenantDeletionID(), reloadSignal: wait.NewSignal(),
 		ruleAccount: account{quota: &r.ruleQuota}, alertAccount: account{quota: &r.alertQuota}, resolutionAccount: account{quota: &r.resolutionQuota},
-		alertLock: semaphore.NewWeighted(1), objectSlots: semaphore.NewWeighted(maxParallelAlertObjects),
+		alertLock: semaphore.NewWeighted(1), objectSlots: semaphore.NewWeighted(maxParallelAlertObjects), predecessorTime: *r.declineTime.Load(),
 	}
 	t.nextRead.Store(new(make(chan struct{})))
 	return t
@@ -87,7 +93,7 @@ func (t *tenantRunner) checkMayDeliver(ctx context.Context) error {
 	return t.checkCurrent(ctx)
 }
 
-func (t *tenantRunner) invalidateRules() { t.invalidationCount.Add(1) }
+func (t *tenantRunner) invalidateRules() { t.interruptionCount.Store(t.invalidationCount.Add(1)) }
 
 // refreshRules waits for a read of the rules if they are invalidated, and if the bucket answers.
 func (t *tenantRunner) refreshRules(ctx context.Context) {
@@ -125,6 +131,7 @@ func (t *tenantRunner) run(ctx context.Context) {
 	backoff := wait.Backoff{Min: time.Second, Max: takeoverTimeout}
 	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, t.reloadSignal); {
 		done, invalidationCount := *t.nextRead.Swap(new(make(chan struct{}))), t.invalidationCount.Load()
+		readTime := time.Now()
 		current, err := t.readDocument(ctx, known)
 		var removedKeys []string
 		if err == nil {
@@ -134,7 +141,7 @@ func (t *tenantRunner) run(ctx context.Context) {
 			}
 			// The runners keep the texts that fit.
 			current.Value = nil
-			known, delay = current, math.MaxInt64
+			known, delay, t.readTime = current, math.MaxInt64, readTime
 			backoff.Reset()
 		} else if ctx.Err() == nil {
 			t.config.Logger.Warn("cannot read the rules", "tenant", t.tenant, "error", err)
@@ -192,9 +199,9 @@ func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner,
 		return previous
 	default:
 		previous.stop()
-		// The queued samples may be later than the edit.
-		if t.invalidationCount.Load() != t.verifiedCount.Load() {
-			previous.dropSamples()
+		// After an interruption, the samples since the last read of the old rules may be later than the edit.
+		if t.interruptionCount.Load() > t.verifiedCount.Load() {
+			previous.dropSamplesAfter(t.readTime)
 		}
 		previous.state.evaluatedSince = nil
 		runner = t.newGroupRunner(id, group, previous.groupResources)

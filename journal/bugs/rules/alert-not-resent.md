@@ -6,7 +6,7 @@
 
 **Cause.** Only an evaluation sent.
 
-**Fix.** The worker of each Alertmanager retries, and resends every minute. `endsAt` is 4 minutes after the send.
+**Fix.** The worker of each Alertmanager retries, and resends every minute. `endsAt` is 4 minutes or 4 intervals after the send.
 
 **Tests.** `TestAlertsAreResentEveryMinuteWhateverTheInterval`.
 A copy of the tester's script waits until only one node evaluates.
