@@ -16,7 +16,7 @@ import (
 //
 // A cached manifest is used only if, for every key, a value at least as high was passed in before that manifest was
 // read from the bucket (T3). A replica raises its mark when it drops a notice, after a commit or a deferral. The other changes
-// that add entries to a manifest call invalidateOnAllNodes.
+// that add entries to a manifest call InvalidateOnAllNodes.
 type Marks map[string]uint64
 
 // ManifestTTL bounds the age of a cached manifest while the bucket answers. It is well below the default deletion delay, so that readers
@@ -116,8 +116,8 @@ func (s *Store) GetManifest(ctx context.Context, tenant string, marks Marks) (*M
 // Invalidate makes later calls of GetManifest return a manifest that was read from the bucket after this call.
 func (s *Store) Invalidate(tenant string) { s.freshness.invalidate(tenant) }
 
-// invalidateOnAllNodes follows a rebuild or the end of a deferral, in which no replica takes part.
-func (s *Store) invalidateOnAllNodes(ctx context.Context, tenant string) error {
+// InvalidateOnAllNodes follows a rebuild, an abandonment or the end of a deferral, in which no replica takes part.
+func (s *Store) InvalidateOnAllNodes(ctx context.Context, tenant string) error {
 	if s.raiseMark == nil {
 		return nil
 	}

@@ -184,7 +184,7 @@ func (s *Store) CoverSections(ctx context.Context, tenant string, sections Level
 	if err != nil {
 		return err
 	}
-	return s.invalidateOnAllNodes(ctx, tenant)
+	return s.InvalidateOnAllNodes(ctx, tenant)
 }
 
 // ListMissingSections returns the deferred sections that the marker of tenant names, but that are not stored.

@@ -35,6 +35,28 @@ func (s *Store) RepairLedger(ctx context.Context, partition model.PartitionID) (
 	return true, s.RebuildLedger(ctx, partition)
 }
 
+// CreateMissingLedgers gives an empty ledger to each partition that has level-0 objects but never had one, so that listPartitions
+// finds it without the ring. It skips damaged ledgers.
+func (s *Store) CreateMissingLedgers(ctx context.Context) error {
+	return s.VisitStoredLevel0(ctx, func(stored []Level0Info) error {
+		ledger := s.getLedgerDocument(stored[0].Partition)
+		previous, _, err := ledger.ReadVerified(ctx, ledgerSnapshot{})
+		if IsDamage(err) {
+			return nil
+		}
+		if err != nil || previous.Exists() {
+			return err
+		}
+		_, err = ledger.UpdateAndMark(ctx, previous, func(current ledgerSnapshot, _ bool) (*model.IDSet, error) {
+			if current.Exists() {
+				return nil, nil
+			}
+			return &model.IDSet{}, nil
+		})
+		return err
+	})
+}
+
 // UnmarkPublished rebuilds a partition's ledger without ids, and removes them from its marker. No node may use the bucket,
 // since nodes rely on a ledger that only grows. If it is interrupted, it must be repeated.
 func (s *Store) UnmarkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {

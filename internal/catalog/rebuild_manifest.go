@@ -84,7 +84,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	if err != nil {
 		return err
 	}
-	return s.invalidateOnAllNodes(ctx, tenant)
+	return s.InvalidateOnAllNodes(ctx, tenant)
 }
 
 type rootState = document.StoredState[root, markerPayload]

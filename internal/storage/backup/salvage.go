@@ -100,8 +100,11 @@ func salvageCatalog(ctx context.Context, storage *compactor.Compactor, reporter 
 }
 
 // RecordMissingObjects precedes a rebuild of the ring. That forgets the partitions of the stop markers, which may be the only
-// evidence of a missing level-0 object.
+// evidence of a missing level-0 object. If listings end early, the ring may also be the only evidence of a partition with stored ones.
 func RecordMissingObjects(ctx context.Context, store bucket.Bucket, recoveryState *ring.RecoveryState, reporter *Reporter) error {
+	if err := openCatalog(store).CreateMissingLedgers(ctx); err != nil {
+		return err
+	}
 	return runCompactor(store, func(storage *compactor.Compactor) error {
 		keys, err := storage.RecordMissingNotices(ctx, recoveryState.ListStoppedNotices())
 		for _, key := range keys {

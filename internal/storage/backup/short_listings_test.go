@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 )
 
@@ -33,7 +34,11 @@ func TestShortListingsHideNoLevel0ObjectFromARecovery(t *testing.T) {
 	m := newTestMove(t)
 	requireErrorIs(t, m.Delete(t.Context(), "ledgers/1"), nil)
 	requireErrorIs(t, m.Delete(t.Context(), "versions/ledgers/1"), nil)
-	short := buckettest.ShortListings{Bucket: m}
+	m.requireRecoveryOfUnpublishedObject(buckettest.ShortListings{Bucket: m})
+}
+
+func (m *testMove) requireRecoveryOfUnpublishedObject(short buckettest.ShortListings) {
+	t := m.t
 	requireErrorIs(t, runCompactor(short, func(storage *compactor.Compactor) error { return storage.RecoverLevel0(t.Context()) }), nil)
 	manifest, err := m.lines.store.ReadManifest(t.Context(), "acme")
 	if err != nil || !manifest.GetSourceIDs(m.unpublished.Partition).Contains(m.unpublished.ID) {
@@ -52,4 +57,18 @@ func TestShortListingsChangeNoRestore(t *testing.T) {
 	requireErrorIs(t, err, nil)
 	requireErrorIs(t, finishTarget(ctx, target, "restored", 1, copied, newReporter(t)), nil)
 	requireEntryCount(t, target.Bucket, f.entryCount)
+}
+
+func TestShortListingsHideNoLevel0ObjectAfterARebuildOfTheRing(t *testing.T) {
+	m, ctx := newTestMove(t), t.Context()
+	requireErrorIs(t, m.Delete(ctx, "ledgers/1"), nil)
+	requireErrorIs(t, m.Delete(ctx, "versions/ledgers/1"), nil)
+	short := buckettest.ShortListings{Bucket: m}
+	state, err := ring.ReadRecoveryState(ctx, m, nil)
+	requireErrorIs(t, err, nil)
+	// The stop markers name no object, as after the loss of all disks.
+	requireErrorIs(t, RecordMissingObjects(ctx, short, &ring.RecoveryState{}, newReporter(t)), nil)
+	_, err = state.Rebuild(ctx, m.ring.ClusterID)
+	requireErrorIs(t, err, nil)
+	m.requireRecoveryOfUnpublishedObject(short)
 }

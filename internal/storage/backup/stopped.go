@@ -102,6 +102,9 @@ func PublishStopped(ctx context.Context, store bucket.Bucket) error {
 func runCompactor(store bucket.Bucket, run func(*compactor.Compactor) error) error {
 	manager := memory.NewManager(memory.DefaultLimitBytes)
 	defer manager.Close()
-	catalogStore := catalog.NewStore(catalog.Config{Bucket: store, ListRingPartitions: ring.NewPartitionLister(store)})
-	return run(compactor.New(compactor.Config{Store: catalogStore, Memory: manager}))
+	return run(compactor.New(compactor.Config{Store: openCatalog(store), Memory: manager}))
+}
+
+func openCatalog(store bucket.Bucket) *catalog.Store {
+	return catalog.NewStore(catalog.Config{Bucket: store, ListRingPartitions: ring.NewPartitionLister(store)})
 }

@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -68,5 +69,23 @@ func TestRebuildCopiesNoCorruptResponse(t *testing.T) {
 		}
 		requireNoError(t, f.newCompactor().Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
 		f.requireEntries(1)
+	})
+}
+
+func TestAbandonmentInvalidatesTheCachedManifests(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		key, marks := f.listDataKeys()[0], catalog.Marks{"ring": 1}
+		requireNoError(t, f.bucket.Delete(t.Context(), key))
+		writer := catalog.NewStore(catalog.Config{Bucket: f.bucket, RaiseMark: func(context.Context) error {
+			marks["ring"]++
+			return nil
+		}})
+		damaged, err := repair.FindDamagedObject(t.Context(), writer, key, nil)
+		requireNoError(t, err)
+		requireNoError(t, damaged.Abandon(t.Context()))
+		if marks["ring"] != 2 {
+			t.Errorf("the mark is %d, expected 2", marks["ring"])
+		}
 	})
 }

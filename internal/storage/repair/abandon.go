@@ -52,8 +52,8 @@ func FindDamagedObject(ctx context.Context, store *catalog.Store, key string, ex
 	return object, nil
 }
 
-// Abandon removes the object from the catalog, and deletes it. The deletion makes nodes with an older manifest or
-// ledger read the new one.
+// Abandon removes the object from the catalog, and deletes it. The deletion makes nodes with an older ledger read the new one.
+// A node that has cached a data object would not notice its deletion, so the cached manifests are invalidated.
 func (o *DamagedObject) Abandon(ctx context.Context) error {
 	if err := o.removeReference(ctx); err != nil {
 		return err
@@ -63,6 +63,9 @@ func (o *DamagedObject) Abandon(ctx context.Context) error {
 	}
 	if tenant, _, _, isDeferred := catalog.ParseDeferredKey(o.key); isDeferred {
 		return o.coverDeferrals(ctx, tenant)
+	}
+	if tenant, isTenantKey := catalog.ParseKeyTenant(o.key); isTenantKey {
+		return o.store.InvalidateOnAllNodes(ctx, tenant)
 	}
 	return nil
 }
