@@ -1,4 +1,4 @@
-# A restore omits lines that outlived a shorter retention (open)
+# A restore omits lines that outlived a shorter retention (fixed by b4d8a7ee)
 
 **Found by** an independent tester (a model) of the [recorded expiries](restore-returns-expired-lines.md).
 

@@ -1,4 +1,4 @@
-# Queries over a large backlog run one at a time (open)
+# Queries over a large backlog run one at a time (fixed by b4d8a7ee)
 
 **Found by** a developer (a model), after a bucket outage.
 

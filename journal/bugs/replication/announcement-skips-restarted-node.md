@@ -13,7 +13,7 @@ mistake. `declare-lost` does not: it also asks whether the node has called a pee
 **Fix.** These calls first begin a new attempt on each failed connection to the node (`Client.Reconnect`). The cluster test was
 right, and is unchanged.
 
-**What remains (open).** An independent tester (a model) of this change showed that a connection attempt that still hangs after a network heal has the
+**What remains (fixed by b4d8a7ee).** An independent tester (a model) of this change showed that a connection attempt that still hangs after a network heal has the
 same effect, for up to 1.4 s. Replacing such attempts was rejected: a series of commands would then keep a distant node from ever finishing its
 handshake. `TestChangeOfTheSettingsReachesANodeWhoseNetworkHasJustHealed` is expected to fail. A second attempt on a temporary client would
 narrow it, and was not tried. By reading, an unhealthy connection of any class also cancels the call.

@@ -19,7 +19,7 @@ The tester's fast tail now sends 200 of 200 entries without lag, and 120 of 120 
 **Cost.** A slow client of entries between 2 and 3 MiB has one in flight and none queued, so its drops begin one entry earlier.
 20 stalled tails with entries of 2 MB took a node of 256 MiB to 203 MiB, and to 201 MiB when those were reserved.
 
-**What remains (open).** Entries over 3 MiB still wait for the memory that slow tails hold, and are then reported as dropped. Without
+**What remains (fixed by b4d8a7ee).** Entries over 3 MiB still wait for the memory that slow tails hold, and are then reported as dropped. Without
 their reservation, stalled tails took a node of 256 MiB to 329 MiB. Slow resumed tails with such entries can also keep the node's one overdraft, and
 so delay another tenant's first entries by up to a minute. Disconnecting a slow holder was not tried: its client would resume and hold the
 memory again. `TestStalledTailsOfSeveralTenantsMakeNoOtherTailDropEntries` is expected to fail.

@@ -1,4 +1,4 @@
-# Stalled tails take a small node past its memory limit (partly open)
+# Stalled tails take a small node past its memory limit (fixed by b4d8a7ee)
 
 **Found by** an independent tester (a model), on the fix for [slow tails](slow-tails-stalled-a-fast-one.md).
 
@@ -29,7 +29,7 @@ entries again would let slow tails make other tenants' tails drop lines within t
 **Cost.** With more than one open tail for each 128 MiB, a tail that has megabytes to read makes up to 8 times as many sequential reads.
 Its throughput was not measured.
 
-**What remains (open).** A tail reads at least one whole record, and its 4 MiB of entries still have no reservation. When all seven tenants
+**What remains (fixed by b4d8a7ee).** A tail reads at least one whole record, and its 4 MiB of entries still have no reservation. When all seven tenants
 sent pushes of 14 MB at once, the node peaked at 265 to 284 MiB, against 410 and 430 MiB before. Reading a record in pages was not tried.
 
 **Tests.** `TestFollowerHoldsOnePageOfRecords`. `TestStalledTailsStayWithinTheirMemoryOnASmallNode`, which counts the entries without
