@@ -22,7 +22,7 @@ func (n *node) newErasure(s *services) *erasure.Service {
 		DeleteTenant: s.deleteTenantInModules, Logger: s.logger, Registerer: n.registry,
 	}
 	if s.diskCache == nil {
-		config.EraseCache = func(func(string) bool) error { return diskcache.RemoveDirectory(n.getCacheDirectory()) }
+		config.EraseCache = func(func(string) bool) error { return diskcache.ClearDirectory(n.getCacheDirectory()) }
 	}
 	if s.ingester != nil {
 		config.FlushRecords, config.EraseRecords = s.ingester.FlushQueuedRecords, s.ingester.EraseRecords

@@ -8,7 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
+
+	"ringlog/internal/vfs"
 )
 
 // EraseObjects is Remove for each key that isSelected, but returns nil only if their files, and those of all evicted objects, are deleted.
@@ -49,11 +50,14 @@ func (c *Cache) deleteUnlistedFiles() error {
 	})
 }
 
-// RemoveDirectory deletes the files that remain in directory after Open has failed.
-func RemoveDirectory(directory string) error {
-	// On a read-only file system, the removal of a missing directory fails too.
-	if _, err := os.Lstat(directory); errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) {
+// ClearDirectory deletes the files that remain in directory after Open has failed.
+func ClearDirectory(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if vfs.IsUnreachable(err) {
 		return nil
 	}
-	return os.RemoveAll(directory)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"golang.org/x/sys/unix"
 
 	"ringlog/internal/model"
+	"ringlog/internal/vfs"
 	"ringlog/internal/wal"
 )
 
@@ -27,9 +29,10 @@ func (i *Ingester) EraseRecords(ctx context.Context) error { return i.log.Erase(
 func (i *Ingester) HasRecoveredRecords() bool { return i.hasRecoveredRecords }
 
 // EraseUnusedWAL is EraseRecords for a node of clusterID without the ingester role. It keeps the WAL valid for a later start with
-// that role, and fails if the WAL may have unflushed records. It ignores a directory that is locked or belongs to another cluster.
+// that role, and fails if the WAL may have unflushed records. It ignores a directory that is unreachable, is locked or belongs to another cluster.
 func EraseUnusedWAL(ctx context.Context, directory, clusterID string, logger *slog.Logger) (err error) {
-	if !wal.MayHaveEntries((&Disk{directory: directory}).getWALDirectory()) {
+	walDirectory := (&Disk{directory: directory}).getWALDirectory()
+	if _, err := os.Lstat(walDirectory); vfs.IsUnreachable(err) || !wal.MayHaveEntries(walDirectory) {
 		return nil
 	}
 	disk, err := OpenDisk(directory)
