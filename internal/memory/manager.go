@@ -64,6 +64,11 @@ type classState struct {
 	reservedBytes, overcommitBytes int64
 }
 
+// fitsProtectedPart reports whether a tenant that would hold totalBytes in the class may use its protected part.
+func (s *classState) fitsProtectedPart(totalBytes int64) bool {
+	return totalBytes <= s.freeProtectedBytes/2
+}
+
 // NewManager returns the manager of a process whose resident memory must stay below limitBytes. The caller must Close it.
 func NewManager(limitBytes int64) *Manager {
 	m := &Manager{limitBytes: limitBytes}
@@ -236,6 +241,12 @@ func (m *Manager) waitForBytes(ctx context.Context, reservation *Reservation, si
 	if size <= 0 || state.queue.CountWaiters() == 0 && m.tryAllocate(reservation, size) {
 		return nil
 	}
+	// The queue of tasks ignores sizes, so a small task would wait behind a large one for a part that the latter cannot use.
+	if class.isForTasks() && state.fitsProtectedPart(state.queue.FindTenant(reservation.tenant).GetHeldWeight()+size) {
+		m.resizeReservation(reservation, reservedParts{protectedBytes: size})
+		state.queue.Hold(reservation.tenant, size)
+		return nil
+	}
 	m.sequence++
 	queued := fairqueue.Request{Tenant: reservation.tenant, Weight: size, Priority: priority, Tier: reservation.tier}
 	if size > max(m.GetGuaranteedBytes(class), m.GetIsolatedBytes(class)) && !class.isForStorage() {
@@ -279,7 +290,7 @@ func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
 // allocate adds size bytes to reservation if they fit. totalBytes is what its tenant would then hold in the class.
 func (m *Manager) allocate(reservation *Reservation, size, totalBytes int64, sequence uint64) bool {
 	state := &m.classes[reservation.class]
-	fitsProtectedPart := totalBytes <= state.freeProtectedBytes/2
+	fitsProtectedPart := state.fitsProtectedPart(totalBytes)
 	switch {
 	case fitsProtectedPart && (state.queue.CountWaiters() > 0 || size > m.freeUnprotectedBytes):
 		// The reserve drains for the waiters.

@@ -152,3 +152,13 @@ func TestRandomPreemptibleTasksFinishAndReleaseTheirMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestTinyTaskDoesNotWaitBehindLargeOnesOfOtherTenants(t *testing.T) {
+	runWithManager(t, func(t *testing.T, manager *Manager) {
+		repeatTasks(t, manager, testTask{class: Scan, size: manager.GetMaxBytes(Scan) / 4, duration: time.Minute}, 32)
+		tiny := testTask{class: Scan, tenant: "other", isHeavy: true, size: 64 << 10, duration: time.Millisecond}
+		if _, elapsed := tiny.run(t.Context(), manager); elapsed != tiny.duration {
+			t.Errorf("expected %s, actual %s", tiny.duration, elapsed)
+		}
+	})
+}

@@ -112,6 +112,7 @@ func (t *Task) run(ctx context.Context, compute func(context.Context) error) err
 			return cmp.Or(err, t.unreadableRecord)
 		}
 		t.hasSeenCorruption = t.hasSeenCorruption || isCorrupt
+		t.scanned = wire.Statistics{} // A discarded run must not count toward the tenant's limit or usage.
 		t.releaseResources()
 		if err := t.waitForOverflow(ctx); err != nil {
 			return err

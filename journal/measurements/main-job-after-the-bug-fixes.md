@@ -1,0 +1,28 @@
+# The main job after the fixes of b4d8a7ee's bugs
+
+**Question.** The fixes authorize each request twice, preempt the memory of tasks, and verify resends again. What do they cost in the main job?
+
+**Method.** b4d8a7ee and 52463eee, alternately, three runs each, with 12 nodes as processes on 32 otherwise idle cores:
+
+```sh
+ringlog-bench --workload test-scale --nodes 12 --rate 40000 --burst 10 --duration 60s --seed 90917 --fault kill:3@30s+15s \
+    --objstore-latency 20ms --skip-compaction --verify-each-stage=false --serve-arg=--deletion-delay=20s
+```
+
+| | b4d8a7ee | 52463eee |
+| --- | --- | --- |
+| Lines per CPU-second, with searches | 13,476; 16,246; 15,361 | 15,508; 16,035; 16,569 |
+| Lines compared byte for byte, in each run | 4,692,120 | 4,692,120 |
+| Violations, and missed targets | None | None |
+
+The difference is within the variation of b4d8a7ee. This workload has no rules, deletions or keyed pushes, and few resends.
+
+**Other costs**, from one run each by independent testers (models):
+
+| Case | b4d8a7ee | With the fixes |
+| --- | --- | --- |
+| Bucket reads at 5 MB/s with 5% resends, in 70 s | 18 MB | 49 MB |
+| CPU time for 250,000 backdated lines, with 32 stream retentions | 0.2 s | 1.1 to 2.1 s |
+| `rate_counter` at 256 MiB | Answers over 1,000,000 samples | 400 at 800,000 |
+
+An import of 300,000 lines takes 14.4 s instead of 4.8 s, since it reads them back.
