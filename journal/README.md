@@ -126,6 +126,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Fuzzing the parsers](measurements/fuzzing.md)
 - [Incident searches by commit](measurements/incident-searches-by-commit.md)
 - [Ingestion after rounds of records and batching](measurements/ingestion-after-rounds-of-records.md)
+- [The main job after the fixes of b4d8a7ee's bugs](measurements/main-job-after-the-bug-fixes.md)
 - [The main job with node keys, the settings quorum and block version 3](measurements/main-job-after-the-cursors.md)
 - [Searches over 30 days](measurements/month-workload.md)
 - [Performance on regular lines](measurements/performance-on-regular-lines.md)
@@ -143,11 +144,19 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 
 ## bugs/access
 
+- [Replicas of an abandoned partition accepted a revoked token](bugs/access/abandoned-partition-accepted-a-revoked-token.md)
+- [A YAML alias inside `retention_stream` was refused](bugs/access/alias-in-stream-retention-was-refused.md)
 - [A command with `--bucket` converted the settings of a running earlier release](bugs/access/bucket-command-converted-running-settings.md)
+- [A byte order mark became part of the operator token](bugs/access/byte-order-mark-in-the-token-file.md)
+- [The audit log omitted a valid operator token](bugs/access/created-token-without-an-audit-entry.md)
+- [A delayed `token confirm` confirmed a later repair](bugs/access/delayed-confirmation-of-a-later-repair.md)
+- [An isolated node refused requests only after 8.5 s](bugs/access/isolated-node-refused-late.md)
 - [`repair-settings` advised a rebuild although another node had the settings](bugs/access/repair-settings-advised-a-loss-too-early.md)
 - [`repair-settings --bucket` turned authentication off](bugs/access/repair-turned-authentication-off.md)
 - [A repeated `repair-settings` discarded the running nodes' copy](bugs/access/repeated-settings-repair.md)
+- [A replaced node gave a deleted tenant's lines to the next owner](bugs/access/replaced-node-returned-a-deleted-tenants-lines.md)
 - [A removed node accepted a revoked token](bugs/access/revocation-on-removed-node.md)
+- [After a restore, a revoked operator token confirmed itself](bugs/access/revoked-token-confirmed-itself.md)
 - [A rotated secret was ignored](bugs/access/rotated-secret-ignored.md)
 - [A secret was cut at `#` or `;`](bugs/access/secret-cut-at-comment-character.md)
 - [A secret lost a quote at its end](bugs/access/secret-lost-its-last-quote.md)
@@ -156,18 +165,25 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A delayed change succeeded on settings that had lost an override](bugs/access/settings-rollback-beside-a-change.md)
 - [A settings root that was set back confirmed an outdated retention](bugs/access/settings-root-set-back.md)
 - [A flipped bit in the settings deleted lines](bugs/access/settings-without-checksums.md)
+- [A tail without a token outlasted its tenant's deletion, and sent the next owner's lines](bugs/access/tail-outlasted-a-tenant-deletion.md)
 - [The limits of a tenant named null were ignored](bugs/access/tenant-named-null-ignored.md)
+- [`token revoke` with a token instead of its ID wrote it to the logs](bugs/access/token-in-the-audit-log.md)
 - [Revived tokens, ignored parameters and the operator token file](bugs/access/tokens-after-a-repair.md)
+- [`token revoke --bucket` succeeded while every node accepted the token](bugs/access/unconfirmed-revocation-succeeded.md)
+- [An upload outlasted a tenant's deletion, and the ID's next owner got its lines](bugs/access/upload-outlasted-a-tenant-deletion.md)
 - [A request searched for a quorum behind a slow replica](bugs/access/vote-search-behind-a-slow-replica.md)
 
 ## bugs/backup
 
 - [The copy of an abandoned move accepted nodes](bugs/backup/abandoned-copy-accepted-nodes.md)
+- [An abandoned move reported success](bugs/backup/abandoned-move-reported-success.md)
 - [No node started on a backup during which the settings changed twice](bugs/backup/backup-beside-settings-changes.md)
+- [A backup gave a deleted tenant's rules to the next owner](bugs/backup/backup-kept-a-previous-owners-rules.md)
 - [A backup did not restore if a tenant was first published during it](bugs/backup/backup-lacks-new-manifest.md)
 - [A copy of the bucket at the original's URL may be accepted (open)](bugs/backup/copy-at-the-url-of-the-original.md)
 - [A node started on a copy of any bucket endpoint but the first](bugs/backup/copy-of-a-later-endpoint.md)
 - [One corrupt level-0 object blocked every tenant of a restored cluster](bugs/backup/corrupt-level0-blocked-restore.md)
+- [After a failed `rebind`, a move left no usable bucket](bugs/backup/failed-rebind-failed-a-later-move.md)
 - [Each failed restore doubled the work of the next](bugs/backup/failed-restore-doubles-copies.md)
 - [A forced rebind missed a running querier](bugs/backup/forced-rebind-missed-a-running-querier.md)
 - [The former URL damaged the settings after a move of one endpoint](bugs/backup/former-url-with-a-kept-endpoint-damaged-settings.md)
@@ -177,42 +193,70 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A move accepted the objects of a restore drill](bugs/backup/move-accepted-objects-of-a-drill.md)
 - [A move whose copy ended before the nodes stopped lost lines without an error](bugs/backup/move-copied-before-the-stop.md)
 - [A move in the same stop as the upgrade is not checked](bugs/backup/move-during-the-upgrade-unchecked.md)
+- [A move ended the delivery hold of a restored cluster](bugs/backup/move-ended-a-delivery-hold.md)
 - [A move missed starting nodes with new IDs](bugs/backup/move-missed-nodes-with-new-ids.md)
+- [A move of a bucket without a ring had no fence](bugs/backup/move-without-a-ring-had-no-fence.md)
 - [One start with the old `--bucket` after a move made peers drop lines](bugs/backup/old-bucket-url-after-move.md)
+- [An older `--deletions-from` canceled the backup's delete requests](bugs/backup/older-deletion-source-canceled-requests.md)
 - [A querier with another cluster's WAL stopped a restored cluster](bugs/backup/querier-with-foreign-wal.md)
 - [Rebind left the newest copy open after a further move](bugs/backup/rebind-ignored-a-further-move.md)
+- [`rebind` of a copy left the original usable](bugs/backup/rebind-left-the-original-usable.md)
 - [`admin rebind` retired a bucket that the cluster still needed](bugs/backup/rebind-retired-a-bucket-in-use.md)
 - [The documented repair left earlier backups damaged](bugs/backup/repair-left-earlier-backups-damaged.md)
 - [A repeated `admin rebind` compared nothing, and reported success](bugs/backup/repeated-rebind-compared-nothing.md)
+- [A repeated restore reported success without the omitted objects](bugs/backup/repeated-restore-hid-omitted-objects.md)
 - [A repeated restore omitted an object that had been repaired](bugs/backup/repeated-restore-omitted-repaired-object.md)
 - [A corrupt level-0 object that was copied again after a restore was deleted](bugs/backup/restore-deleted-a-repaired-object.md)
+- [A restore mixed the backups of two destinations](bugs/backup/restore-mixed-two-destinations.md)
 - [A restored backup of the first release expired lines after 30 days](bugs/backup/restore-of-first-release-lost-retention.md)
 - [`admin restore` and `admin rebind` took over the bucket of a running cluster](bugs/backup/restore-of-live-bucket.md)
-- [A restore omits lines that outlived a shorter retention (open)](bugs/backup/restore-omits-lines-that-outlived-a-retention.md)
+- [A restore omits lines that outlived a shorter retention (fixed by b4d8a7ee)](bugs/backup/restore-omits-lines-that-outlived-a-retention.md)
 - [A restored cluster answered without the lines of a corrupt object](bugs/backup/restore-omitted-corrupt-lines.md)
 - [The restore of a repeated backup returned expired lines](bugs/backup/restore-returns-expired-lines.md)
+- [`restore --deletions-from` brought back a deleted tenant's lines and token](bugs/backup/restore-revived-a-forgotten-deletion.md)
+- [A restore did not restart a cancel period of over 24 hours](bugs/backup/restore-shortened-a-cancel-period.md)
 - [A restore skipped the intact sections of a corrupt object in a newer ledger](bugs/backup/restore-skipped-intact-sections.md)
 - [An interrupted or overlapping restore gave a cluster whose nodes could not restart](bugs/backup/restore-splits-cluster-id.md)
 - [A restore trusted a ledger that was newer than the manifests](bugs/backup/restore-trusted-newer-ledger.md)
 - [A restore trusted a manifest that was outdated together with its marker](bugs/backup/restore-trusted-outdated-manifest.md)
+- [After `restore --deletions-from`, the deletion of a resumed tenant never finished](bugs/backup/restored-tenant-deletion-never-finished.md)
+- [`token revoke --bucket` failed after a restore](bugs/backup/revocation-failed-after-a-restore.md)
+- [A salvage forgot a missing object of an outdated manifest](bugs/backup/salvage-forgot-a-missing-object.md)
+- [A salvage left a ledger older than its marker](bugs/backup/salvage-left-an-outdated-ledger.md)
+- [A salvage left each active tenant at 503 without naming it](bugs/backup/salvage-left-outdated-manifests.md)
+- [On SeaweedFS, an intact backup was refused after a prune](bugs/backup/short-listing-refused-a-backup.md)
 - [`token revoke` on the former bucket reported success](bugs/backup/token-revoked-on-the-former-bucket.md)
+- [`--deletions-from` refused valid sources without tokens](bugs/backup/valid-deletion-source-was-refused.md)
 
 ## bugs/clients
 
 - [The documented Collector configuration dropped batches of long lines](bugs/clients/collector-configuration-dropped-large-batches.md)
+- [A restart of the Collector repeats up to 100 lines of each busy file (outside Ringlog)](bugs/clients/collector-restart-repeats-a-batch.md)
 - [Commands exited when one node stopped answering](bugs/clients/commands-gave-up-on-one-node.md)
+- [`query -C` failed if `max_query_length` was below two days](bugs/clients/context-exceeded-the-query-length-limit.md)
 - [The default step exceeded the limit of series](bugs/clients/default-step-exceeded-the-series-limit.md)
 - [The default steps of a metric query skipped lines](bugs/clients/default-steps-skipped-lines.md)
+- [The documented rsyslog action and Telegraf output exceeded the limit of a body](bugs/clients/documented-agents-exceeded-the-body-limit.md)
+- [An export made stream labels of parsed fields and metadata](bugs/clients/export-made-labels-of-fields.md)
 - [A failed push made `ringlog query` omit acknowledged lines](bugs/clients/failed-push-shifted-query-pages.md)
+- [The first identities of imports lost and repeated lines](bugs/clients/import-identity-regressions.md)
+- [An import repeated lines](bugs/clients/import-repeated-lines.md)
+- [An import of a backward query reversed the lines of each timestamp](bugs/clients/import-reversed-equal-timestamps.md)
+- [`export - | import -` reported success after a failed export](bugs/clients/import-verified-an-empty-input.md)
+- [An import was "verified" with missing lines](bugs/clients/import-verified-missing-lines.md)
 - [A killed Collector repeats its backlog](bugs/clients/killed-collector-repeats-its-backlog.md)
 - [The documented Node.js configurations lost or repeated lines](bugs/clients/nodejs-configurations-lost-or-repeated-lines.md)
+- [One logged NUL character ended `ringlog push`, and the application with it](bugs/clients/nul-character-ended-a-pipe.md)
 - [Pages of one timestamp repeated lines after a push](bugs/clients/pages-of-one-timestamp-repeated-lines.md)
 - [ringlog push exceeded the default body limit of nginx](bugs/clients/push-exceeds-proxy-body-limit.md)
 - [`ringlog push` refused valid text, and garbled a mixed file](bugs/clients/push-refused-or-garbled-text.md)
 - [`ringlog query` failed when a page was too large for the node or the link](bugs/clients/query-pages-too-large.md)
 - [`ringlog query -n 1000` reordered the lines of a growing timestamp](bugs/clients/query-reordered-a-growing-timestamp.md)
+- [rsyslog kept a quarter of a burst of equal messages](bugs/clients/rsyslog-lost-equal-messages.md)
+- [A second export truncated the file that the first had finished](bugs/clients/second-export-truncated-a-finished-file.md)
 - [A signal dropped the last lines of a pipe](bugs/clients/signal-dropped-the-end-of-a-pipe.md)
 - [`--step` refused days](bugs/clients/step-flag-refused-days.md)
+- [One rejected line stopped Telegraf for good](bugs/clients/telegraf-stopped-at-rejected-item.md)
 
 ## bugs/clocks
 
@@ -233,34 +277,75 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A store that rounds `Date` up counted as a wrong clock](bugs/clocks/rounded-up-date.md)
 - [One node's slow clock put every tenant into each summary](bugs/clocks/slow-clock-inflated-summaries.md)
 
+## bugs/deletion
+
+- [A longer retention deleted lines by a guess of what had expired](bugs/deletion/assumed-expiry-deleted-lines.md)
+- [One costly delete request blocked those of all tenants](bugs/deletion/costly-request-blocked-others.md)
+- [A longer retention deleted stored lines before an expiry's cutoff](bugs/deletion/cutoff-deleted-stored-lines.md)
+- [A delayed cancellation undid a repeated delete request](bugs/deletion/delayed-cancellation.md)
+- [A delayed `PATCH` shortened a retention after a later change](bugs/deletion/delayed-confirmed-patch.md)
+- [A delayed delete request undoes a cancellation (open)](bugs/deletion/delayed-request-undoes-cancellation.md)
+- [A longer retention returns a copy of expired lines that arrived before it (open)](bugs/deletion/early-copy-of-expired-lines-returns.md)
+- [Expired lines stayed in packs](bugs/deletion/expired-lines-in-packs.md)
+- [One failed rename blocked all deletions](bugs/deletion/failed-release-blocked-deletions.md)
+- [A file shortened the retention of a tenant whose lines were hidden](bugs/deletion/file-shortened-retention-of-hidden-lines.md)
+- [A restart with a longer retention lost the protection against late copies](bugs/deletion/flush-before-longer-retention-was-tried-once.md)
+- [A cache file was forgotten after a failed unlink](bugs/deletion/forgotten-cache-file.md)
+- [A free WAL file was forgotten after a failed rename](bugs/deletion/forgotten-free-segment.md)
+- [A former ingester kept deleted lines](bugs/deletion/former-ingester-kept-lines.md)
+- [Lines that arrived between an expiry and a longer retention were returned twice](bugs/deletion/hidden-push-stored-twice.md)
+- [Lines that a paused or replaced node brought back stayed in the bucket and the caches](bugs/deletion/late-lines-stayed.md)
+- [A push of thousands of days delayed other tenants' deletions](bugs/deletion/many-days-blocked-deletions.md)
+- [A push after the cancel period got 204, and was erased](bugs/deletion/push-after-cancel-period.md)
+- [A queued record outlasted the erasure of a WAL](bugs/deletion/queued-record-outlasted-erasure.md)
+- [A rebuild after a sweep billed the removed lines again](bugs/deletion/rebuild-billed-removed-lines.md)
+- [A repair of the settings deleted lines that a longer retention had spared](bugs/deletion/repair-deleted-spared-lines.md)
+- [A repeated delete request without `end` became a second request](bugs/deletion/repeated-request-without-end.md)
+- [A running push was stored after the erasure](bugs/deletion/running-push-outlasted-erasure.md)
+- [A temporary shorter retention forgets delete requests (open)](bugs/deletion/temporary-retention-forgets-requests.md)
+- [An unreadable data directory, or a mounted cache, blocked every deletion](bugs/deletion/unusable-directory-blocked-deletions.md)
+
 ## bugs/ingestion
 
+- [Arrivals went back although the clock had not](bugs/ingestion/arrivals-went-back-with-a-steady-clock.md)
 - [Bursts in batches counted as within the baseline](bugs/ingestion/batched-bursts-counted-as-baseline.md)
 - [A node without CPU time closed the connections of active clients](bugs/ingestion/busy-node-closed-an-active-connection.md)
 - [Two pushes that differed only in `detected_level` were stored as one](bugs/ingestion/client-level-not-in-identity.md)
 - [Data after a deflate stream was dropped with a success status](bugs/ingestion/data-after-a-deflate-stream.md)
 - [A large HTTP/2 push over a distant link always timed out](bugs/ingestion/distant-upload-always-timed-out.md)
+- [A document that resembled an action rejected its whole bulk request](bugs/ingestion/document-like-an-action-rejected-the-bulk.md)
 - [Each node admitted a large push of a tenant far over its limit](bugs/ingestion/each-node-admitted-a-large-push.md)
+- [An event's time silently became the arrival time](bugs/ingestion/event-time-became-arrival-time.md)
 - [A failed push stayed charged on other nodes](bugs/ingestion/failed-push-stayed-charged.md)
 - [Loki protobuf with `x-snappy-framed` always got 400](bugs/ingestion/framed-snappy-protobuf.md)
 - [A client that closed its sending side got 499](bugs/ingestion/half-closed-client-got-499.md)
 - [HTTP/2 pushes lost their connections to the budget for request heads](bugs/ingestion/http2-bodies-counted-as-heads.md)
 - [A stalled HTTP/2 reader was never disconnected](bugs/ingestion/http2-reader-was-never-disconnected.md)
+- [A resend during a rolling upgrade repeated its push](bugs/ingestion/identity-differed-between-releases.md)
 - [Ordinary variants of the agent inputs](bugs/ingestion/input-variants.md)
+- [Keyed pushes without timestamps were refused, and delayed other tenants](bugs/ingestion/keyed-pushes-delayed-other-tenants.md)
+- [A resend with a key and no timestamp was stored again](bugs/ingestion/keyed-resend-without-timestamp.md)
 - [Two tenants' large pushes closed the push window](bugs/ingestion/large-pushes-closed-the-window.md)
 - [Some error lines got another `detected_level`](bugs/ingestion/level-of-gelf-and-nested-fields.md)
+- [Mistyped containers of OTLP JSON were discarded with 200](bugs/ingestion/mistyped-otlp-containers-were-discarded.md)
+- [After a change of a limit, a resend was stored again](bugs/ingestion/origin-depended-on-limits.md)
 - [An OTLP resource with many attributes lost its stream labels](bugs/ingestion/otlp-labels-after-many-attributes.md)
 - [An OTLP export with one resource for each record got 413](bugs/ingestion/otlp-resource-for-each-record-got-413.md)
 - [The re-execution for timer slack changed more than the slack](bugs/ingestion/re-execution.md)
 - [One rejected push made a node refuse other tenants' bursts](bugs/ingestion/rejected-push-closed-the-burst-window.md)
+- [A rejected event merged the events of different pushes](bugs/ingestion/rejected-time-made-a-clock-fine.md)
 - [Many copies of one push on one timestamp stalled the flush of all tenants](bugs/ingestion/repeated-push-stalled-the-flush.md)
 - [Restarts let a small tenant exceed its rate](bugs/ingestion/restarts-refilled-the-allowance.md)
 - [Several tenants together filled a node's request limit](bugs/ingestion/several-tenants-filled-the-request-limit.md)
+- [One tenant's invalid bulk requests got another tenant 503](bugs/ingestion/slow-decode-refused-other-tenants.md)
 - [One tenant's slow uploads made other tenants' uploads deadlock](bugs/ingestion/slow-upload-held-the-overflow.md)
 - [Small gzip OTLP pushes overloaded a node](bugs/ingestion/small-gzip-pushes-overloaded-a-node.md)
+- [The raw endpoint of Splunk HEC omitted empty lines](bugs/ingestion/splunk-raw-omitted-empty-lines.md)
 - [One tenant's stalled requests made a node refuse every request](bugs/ingestion/stalled-requests-filled-the-limit.md)
+- [The export of a stream at the label limit could not be imported](bugs/ingestion/stream-at-label-limit.md)
 - [A stream label `detected_level` hid the level from filters](bugs/ingestion/stream-label-hid-the-level.md)
 - [A push in a neighboring format got a success status, and was not stored](bugs/ingestion/success-without-storing.md)
+- [Just after `tenant resume`, lines without a timestamp were acknowledged and erased](bugs/ingestion/untimed-line-erased-after-a-resume.md)
 
 ## bugs/memory
 
@@ -299,17 +384,20 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 ## bugs/queries
 
 - [`ip()` cut an IPv6 address that followed a color code](bugs/queries/address-after-color-code.md)
-- [Queries over a large backlog run one at a time (open)](bugs/queries/backlog-queries-run-one-at-a-time.md)
+- [Queries over a large backlog run one at a time (fixed by b4d8a7ee)](bugs/queries/backlog-queries-run-one-at-a-time.md)
 - [A valid query got 400 once it selected data](bugs/queries/canonical-query-too-long.md)
 - [Columns dropped an entry that rows reported with `LabelLimitErr`](bugs/queries/columns-dropped-an-entry-over-the-label-limit.md)
 - [Corrupt cache files failed queries](bugs/queries/corrupt-cache-failed-queries.md)
+- [A filtered count in parts counted cached matches twice](bugs/queries/count-in-parts-repeated-cached-matches.md)
 - [Metric queries got 503 for a stream with very many entries of one timestamp](bugs/queries/count-of-many-equal-timestamps.md)
 - [A count of many resent lines on one timestamp got 504](bugs/queries/count-of-resent-ties-timed-out.md)
 - [A count of millions of resent ties from small pushes got 504](bugs/queries/count-of-ties-in-small-pushes-times-out.md)
 - [A count of resent lines timed out if their stream had long labels](bugs/queries/count-with-long-labels-times-out.md)
+- [`rate_counter` counted a reset twice](bugs/queries/counter-reset-among-equal-timestamps.md)
 - [A cursor with a default range got 400](bugs/queries/cursor-with-a-default-range.md)
 - [Sizes with a decimal fraction were one byte short](bugs/queries/decimal-sizes.md)
 - [Parsers and templates changed the values that loggers had encoded](bugs/queries/decoded-values.md)
+- [`/detected_fields` had a wrong name and wrong types](bugs/queries/detected-field-names-and-types.md)
 - [A stalled disk blocked queries, flushes and rounds in the disk cache](bugs/queries/disk-cache-blocked-queries.md)
 - [Equal timestamps can change their order after a failed attempt](bugs/queries/equal-timestamps-after-a-failed-attempt.md)
 - [`| __error__=""` parsed every long line in full](bugs/queries/error-filter-parsed-every-long-line.md)
@@ -317,28 +405,37 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Filters did not see `LabelLimitErr`](bugs/queries/filters-missed-label-limit.md)
 - [A grouped count of resent ties got 504](bugs/queries/grouped-count-of-resent-ties-timed-out.md)
 - [Parsed labels of control characters exceeded the memory limit](bugs/queries/grouping-copied-escaped-labels.md)
+- [Heavy queries blocked the search of a new line](bugs/queries/heavy-queries-blocked-searches.md)
+- [A host's time zone database changed answers](bugs/queries/host-zone-database-changed-answers.md)
 - [After one burst, a log query with `interval` timed out](bugs/queries/interval-query-after-a-burst.md)
 - [The error for equal labels after label_replace was undocumented](bugs/queries/label-replace-collision-undocumented.md)
 - [One query over one line took a node past 6 GB](bugs/queries/labels-of-one-entry.md)
-- [A large query can wait for blocked flushes (partly fixed)](bugs/queries/large-query-waits-for-blocked-flushes.md)
+- [A large query waited for blocked flushes](bugs/queries/large-query-waits-for-blocked-flushes.md)
 - [A query with a large result waited for its own memory](bugs/queries/large-result-blocked-its-own-listing.md)
 - [A result of half the limit got 400 or 503 if its lines shared a timestamp](bugs/queries/large-results-with-one-timestamp.md)
+- [The largest tenant's query restarted until its timeout](bugs/queries/largest-query-restarted-until-its-timeout.md)
 - [A resumed tail omitted a late retry among many equal timestamps](bugs/queries/late-retry-among-equal-timestamps.md)
 - [A metric query had half of the documented memory](bugs/queries/metric-result-limit.md)
 - [The template function `now` changed within a query](bugs/queries/now-changed-within-a-query.md)
 - [Queries with `interval` or `skip` and a small result got 400](bugs/queries/omitted-entries-counted-as-result.md)
 - [Paging through one timestamp got 400 if many blocks had long labels](bugs/queries/paging-through-ties-with-long-keys-got-400.md)
 - [After a node's pause, its tenants' searches got 429](bugs/queries/pause-made-searches-late.md)
+- [Preemptible memory delayed tiny searches, and counted discarded scans](bugs/queries/preemptible-memory-delayed-tiny-searches.md)
 - [A count got 400 if it probed many blocks with long labels](bugs/queries/probe-of-long-keys-got-400.md)
 - [The trim functions of templates took quadratic time](bugs/queries/quadratic-trim-functions.md)
+- [The range functions and passes of one query saw different snapshots](bugs/queries/range-functions-saw-different-snapshots.md)
+- [A label that `json` extracts from two paths changed its value after a compaction](bugs/queries/repeated-json-name-changed-after-compaction.md)
+- [A count that planned again omitted all stored objects](bugs/queries/replan-omitted-objects-with-rollups.md)
 - [Metric queries counted a resent push twice](bugs/queries/resend-counted-twice.md)
 - [One saturated node slowed all searches of a tenant](bugs/queries/saturated-worker.md)
 - [A second scan of a missing record made a query panic](bugs/queries/second-scan-of-a-missing-record-panicked.md)
+- [The series limit refused the operand of an aggregation](bugs/queries/series-limit-of-an-indivisible-operand.md)
 - [A backward query for a few lines got 400 after a client resent a push](bugs/queries/small-result-refused-after-a-resend.md)
 - [Queries waited for a stalled node until their timeout](bugs/queries/stalled-worker-without-hedges.md)
 - [Statistics and volumes counted every stored copy](bugs/queries/statistics-counted-copies.md)
 - [Statistics and volumes counted entries twice after a replan](bugs/queries/statistics-counted-twice-after-replan.md)
 - [A coordinator decoded all large replies at once](bugs/queries/task-replies-decoded-at-once.md)
+- [Template arithmetic gave wrong numbers silently](bugs/queries/template-arithmetic.md)
 - [A query could take twice `--query-timeout`](bugs/queries/two-query-timeouts.md)
 - [`unpack` failed a metric query that used only stored labels](bugs/queries/unpack-failed-counts.md)
 
@@ -372,6 +469,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A node without replicas stayed ready during an outbound block](bugs/replication/outbound-block-without-replicas-was-missed.md)
 - [A panic in a flush or a merge would have ended each replica in turn](bugs/replication/panic-in-flush-repeated.md)
 - [A panic in a protocol's RPC handler ends the node (partly open)](bugs/replication/panic-in-protocol-handler-ends-the-node.md)
+- [Lines stayed hidden after a retired replica had published them](bugs/replication/publication-of-a-retired-replica.md)
 - [A failed read was treated as lasting corruption](bugs/replication/read-errors-treated-as-corruption.md)
 - [A notice from the bucket blocked a catch-up until the next publication](bugs/replication/recovered-notice-blocked-catch-up.md)
 - [A recovery did not wait for crashed ingesters that had restarted as queriers](bugs/replication/recovery-ignored-a-former-ingester.md)
@@ -404,15 +502,52 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A corrupt record and a lost disk lost lines without a report](bugs/replication/unreported-loss-of-corrupt-record.md)
 - [A volume snapshot was trusted beside a peer that had missed the later state](bugs/replication/volume-snapshot-was-trusted.md)
 
+## bugs/rules
+
+- [Alerts were sent only at evaluations](bugs/rules/alert-not-resent.md)
+- [A restore drill sent false alerts](bugs/rules/drill-sent-alerts.md)
+- [An edit dropped queued samples if any rule of the tenant failed](bugs/rules/edit-dropped-queued-samples.md)
+- [`rules test` refused a file with an empty group](bugs/rules/empty-group-in-rule-file.md)
+- [A new runner resent nothing until its first evaluation ended](bugs/rules/first-evaluation-stopped-resends.md)
+- [A hung bucket made a group skip evaluations](bugs/rules/hung-bucket-skipped-evaluations.md)
+- [A hung receiver made a group skip evaluations](bugs/rules/hung-receiver-skipped-evaluations.md)
+- [An edit of `interval` ended a firing alert](bugs/rules/interval-edit-went-back.md)
+- [The list of rules was invalid YAML](bugs/rules/invalid-rule-list.md)
+- [A cut-off evaluator fired resolved alerts again](bugs/rules/isolated-evaluator-fired-again.md)
+- [A late upload of alerts outlasted the deletion of its tenant](bugs/rules/late-alert-upload.md)
+- [A rule beyond `limit` kept an alert that had ended](bugs/rules/limit-kept-ended-alert.md)
+- [A node that was cut off used old rules for a minute](bugs/rules/missed-announcement.md)
+- [An evaluator without the bucket ran old rules](bugs/rules/old-rules-after-handover.md)
+- [A paused erasure removed the rules of the next owner](bugs/rules/paused-erasure-removed-rules.md)
+- [Secrets of receiver URLs were shown](bugs/rules/receiver-secrets.md)
+- [A group that was created again skipped `for`](bugs/rules/recreated-group-skipped-for.md)
+- [A repeated YAML key exhausted a node's memory](bugs/rules/repeated-yaml-key.md)
+- [A resolution was sent once](bugs/rules/resolution-sent-once.md)
+- [Listing rules exceeded the memory limit](bugs/rules/rule-list-memory.md)
+- [A slow group sent alerts that had already expired](bugs/rules/slow-group-sent-expired-alerts.md)
+- [Slow templates held the shared memory pool](bugs/rules/slow-templates-held-memory.md)
+- [`startsAt` made Alertmanager skip `group_wait`](bugs/rules/starts-at-skipped-group-wait.md)
+- [Stored alerts were outside the tenant's 8 MiB](bugs/rules/stored-alerts-memory.md)
+- [Stored rules were outside the memory budget](bugs/rules/stored-rules-memory.md)
+- [A takeover at the end of an outage fired from old alerts](bugs/rules/takeover-after-outage.md)
+- [An alert that fired only during a takeover was sent only as resolved](bugs/rules/takeover-omitted-short-alerts.md)
+- [The templates of one rule took 700 MiB](bugs/rules/template-caches.md)
+- [The duration of a query timeout counted toward `for`](bugs/rules/timeouts-counted-toward-for.md)
+- [Time without evaluations counted toward `for`](bugs/rules/unevaluated-time-counted.md)
+- [A rule upload outlasted the deletion of its tenant](bugs/rules/upload-outlasted-deletion.md)
+
 ## bugs/storage
 
+- [`abandon-object` deleted an intact object](bugs/storage/abandon-trusted-one-node.md)
 - [A rebuild and an abandonment refused each other](bugs/storage/abandon-under-damaged-manifest.md)
+- [`abandon-object` announced one flush for a pack](bugs/storage/abandon-understated-a-pack.md)
+- [Nodes returned the lines of an abandoned object](bugs/storage/abandoned-object-stayed-visible.md)
 - [Abandoning a corrupt deferred section did not end its tenant's 503](bugs/storage/abandoned-section-kept-503.md)
 - [`admin restore` wrote to a bucket whose endpoints were in the wrong order](bugs/storage/admin-wrote-to-reordered-endpoints.md)
 - [Requests went to another Amazon host than the configured one](bugs/storage/amazon-endpoint-was-replaced.md)
 - [`apply-retention` applied the previous file](bugs/storage/apply-retention-used-the-previous-file.md)
 - [`admin compact` never returned while a level-0 object was missing](bugs/storage/compact-hung-on-a-missing-object.md)
-- [Concurrent erasures exhaust the conflict retries](bugs/storage/concurrent-erasures.md)
+- [Concurrent erasures exhausted the conflict retries](bugs/storage/concurrent-erasures.md)
 - [A corrupt identity was not reported as damage](bugs/storage/corrupt-identity-was-not-named.md)
 - [One corrupt section gave every tenant 503 after a scale-down](bugs/storage/corrupt-section-stopped-a-scale-down.md)
 - [A node with credentials from a pipe waited forever](bugs/storage/credentials-from-a-pipe.md)
@@ -428,6 +563,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A resumed tail omitted a retry that a round had dropped as a copy](bugs/storage/late-retry-in-a-round.md)
 - [After a ledger's rebuild, a published object appeared lost](bugs/storage/ledger-rebuild-forgets-objects.md)
 - [A publication that outlasted two garbage collections never committed](bugs/storage/long-publication-never-committed.md)
+- [Two merges each omitted a line because of the other's copy](bugs/storage/merges-omitted-each-others-copy.md)
 - [One node's file decided a new tenant's retention](bugs/storage/new-tenant-retention-from-one-file.md)
 - [Retention stopped without a node of the compactor role](bugs/storage/no-compactor-stopped-retention.md)
 - [A node with an outdated retention hid and refused lines](bugs/storage/outdated-retention-hid-lines.md)
@@ -441,14 +577,17 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A rebuild of a ledger that never existed kept every node from starting](bugs/storage/rebuild-of-unknown-key.md)
 - [A rebuild returns expired lines (open)](bugs/storage/rebuild-returned-expired-lines.md)
 - [A rebuild never committed while its tenant kept publishing](bugs/storage/rebuild-starves-beside-writers.md)
+- [After `repair-ring --rebuild`, a short listing hid flushed lines](bugs/storage/rebuilt-ring-hid-level0-objects.md)
 - [A manifest that was restored beside a commit lost lines](bugs/storage/repeated-manifest-version.md)
 - [New and idle tenants cost more requests and time than they needed](bugs/storage/requests-of-small-tenants.md)
+- [A resend was dropped as a copy of a corrupt object](bugs/storage/resend-dropped-after-an-earlier-verification.md)
 - [A version marker that was restored by hand hid flushed lines](bugs/storage/restored-marker-hid-deferred-lines.md)
 - [A restored level-0 object did not repair a missing or truncated deferred object](bugs/storage/restored-object-does-not-repair-deferred-key.md)
 - [`tenant unset` during a suspension deleted lines without `--confirm`](bugs/storage/retention-shortened-during-suspension.md)
 - [No retention applied after an upgrade if the ring listed a replaced node](bugs/storage/retention-suspended-by-replaced-node.md)
 - [A round over more than 64 days wrote one object for each stream and day](bugs/storage/round-over-many-days-wrote-tiny-objects.md)
 - [A round dropped entries as copies of a damaged object](bugs/storage/round-trusted-disk-cache.md)
+- [On SeaweedFS, a listing omitted level-0 objects](bugs/storage/short-listing-hid-level0-objects.md)
 - [A listing with many short pages never finished](bugs/storage/slow-empty-listing-pages.md)
 - [A `ThrottlingException` ended a starting node](bugs/storage/throttling-with-status-400.md)
 - [`verify --bucket` reported a missing lease beside the first start of the nodes](bugs/storage/verify-beside-the-first-start.md)
@@ -463,11 +602,15 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 ## bugs/tail
 
 - [`ringlog tail` with blocked output omitted lines after a clock correction](bugs/tail/blocked-tail-after-clock-correction.md)
+- [A tail dropped half of a push for a steady client](bugs/tail/drops-for-a-steady-client.md)
 - [A client's keepalive closed its tail](bugs/tail/keepalive-closed-a-tail.md)
+- [A tail with a level filter omitted a resend](bugs/tail/level-filter-omits-a-resend.md)
 - [A lone tail dropped very wide entries after a pause](bugs/tail/lone-tail-dropped-wide-entries-after-a-pause.md)
 - [A resumed tail on a slow bucket never got the lines of its outage](bugs/tail/replay-read-one-object-at-a-time.md)
+- [A replay skipped objects that were created after a clock correction](bugs/tail/replay-skips-objects-by-creation.md)
 - [Slow tails with very wide entries stalled a fast one](bugs/tail/slow-tails-stalled-a-fast-one.md)
-- [Stalled tails take a small node past its memory limit (partly open)](bugs/tail/stalled-tails-exceed-memory.md)
+- [Tails omitted pushes through a node with a slower clock](bugs/tail/slower-clocks-hide-lines.md)
+- [Stalled tails take a small node past its memory limit (fixed by b4d8a7ee)](bugs/tail/stalled-tails-exceed-memory.md)
 - [A tail omitted every line after the time was corrected backward](bugs/tail/tail-after-clock-correction.md)
 - [A tail reported new late lines as dropped beside a slow disk](bugs/tail/tail-dropped-late-lines-after-a-resend.md)
 - [A tail dropped late lines while the bucket was down](bugs/tail/tail-late-lines-without-bucket.md)
@@ -485,11 +628,14 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A resumed tail dropped lines, or never caught up](bugs/tail/tail-resume-dropped-lines.md)
 - [A resumed tail could close before its first page, at each attempt](bugs/tail/tail-resume-surveyed-too-long.md)
 - [A resumed tail sent no new lines while the bucket was down](bugs/tail/tail-resume-without-bucket.md)
+- [A tail that opened during a push never sent it](bugs/tail/tail-skipped-a-record-with-one-holder.md)
 - [One slow disk stalled a tail with late lines](bugs/tail/tail-stalled-by-a-slow-replica.md)
 - [A tail took a slow message for silence](bugs/tail/tail-took-a-slow-message-for-silence.md)
 - [A slow client made a tail fall behind without limit](bugs/tail/tail-unbounded-lag.md)
+- [A tail was quadratic in delete requests, outside the scheduler](bugs/tail/tail-was-quadratic-in-delete-requests.md)
 - [Tails deadlocked on the memory of a large entry](bugs/tail/tails-deadlocked-on-entry-memory.md)
 - [Tails with wide first entries refused each other](bugs/tail/tails-with-wide-first-entries-refused.md)
+- [A resume missed a backward correction of the time](bugs/tail/unrecorded-time-correction.md)
 - [A tail that waited for memory cut off other tenants' responses](bugs/tail/waiting-tail-cut-off-other-responses.md)
 - [A resume from a tail's first minute omitted a retry](bugs/tail/young-tail-omits-a-retry.md)
 
@@ -500,12 +646,15 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The bugs that the unreleased work names](bugs/tests/bugs-of-the-unreleased-work.md)
 - [CI failed without a product bug](bugs/tests/ci-lint-cache-and-ports.md)
 - [The test of a corrupt WAL could read only the other copy](bugs/tests/corrupt-wal-test-read-the-other-copy.md)
+- [The test of a deletion required the removal of another tenant's cache files](bugs/tests/deletion-test-counted-another-tenants-cache.md)
 - [The test of a hedged push could cancel its own remote attempt](bugs/tests/hedge-test-canceled-its-remote-attempt.md)
 - [A paused process could still answer](bugs/tests/pause-was-asynchronous.md)
+- [The probe of a port leaked its listener to a child process](bugs/tests/port-probe-leaked-a-listener.md)
 - [Tests of queries counted hedged bucket reads](bugs/tests/query-tests-counted-hedged-reads.md)
 - [The race detector crashed in tests with a fake clock](bugs/tests/race-detector-crashed-in-synctest.md)
 - [The test of a record's repair truncated a live segment](bugs/tests/repair-test-truncated-a-live-segment.md)
 - [The test of a rolled-back disk waited for the wrong event](bugs/tests/rollback-test-waited-for-the-wrong-event.md)
+- [The tests' SeaweedFS ran out of volumes](bugs/tests/seaweedfs-ran-out-of-volumes.md)
 - [The test of secrets in errors could reach another test's server](bugs/tests/secrets-test-reached-another-server.md)
 - [The simulation expected copies on disks that it had destroyed](bugs/tests/simulation-late-acknowledgement-of-a-resend.md)
 - [The simulation's operator overlooked a rolled-back stop](bugs/tests/simulation-rolled-back-stop-of-a-canceled-start.md)
@@ -515,11 +664,27 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 
 ## bugs/web
 
+- [Colored lines could not be found by the text or the fields that the page showed](bugs/web/colored-lines-were-not-found.md)
+- [Context was wrong after a stage that changes lines or labels](bugs/web/context-after-a-changing-stage.md)
+- [Context ended at 24 hours without a notice, and failed with `max_query_length=1d`](bugs/web/context-ended-without-a-notice.md)
+- [Context and links pointed to another of several equal lines](bugs/web/equal-lines-had-one-context.md)
+- [Exclude hid the lines of other patterns](bugs/web/exclude-hid-other-patterns.md)
+- [One extreme sample blanked the chart](bugs/web/extreme-sample-blanked-the-chart.md)
 - [The histogram of a range of decades lost its last bar](bugs/web/histogram-of-decades-lost-its-last-bar.md)
+- [A label narrowed only the first selector of a ratio](bugs/web/label-narrowed-only-the-first-selector.md)
+- [A level in the legend selected other lines than it counted](bugs/web/legend-level-selected-other-lines.md)
+- [With tokens, a link lost its line](bugs/web/link-lost-its-line-with-tokens.md)
+- [Live counted lines as dropped that it had since shown](bugs/web/live-counted-shown-lines-as-dropped.md)
 - [Load more repeated lines if a template called `now`](bugs/web/load-more-repeated-lines-with-now.md)
+- [The order of tied streams depended on the page size](bugs/web/order-of-ties-depended-on-pages.md)
+- [A row had no parsed fields beyond 100 ties](bugs/web/parsed-fields-missing-beyond-100-ties.md)
+- [Pasted text with braces was taken for LogQL](bugs/web/pasted-braces-were-taken-for-logql.md)
+- [Partial answers, Forward and impossible dates](bugs/web/smaller-faults-of-the-page.md)
+- [The tooltip on a spike showed the value beside it](bugs/web/tooltip-missed-a-spike.md)
 - [Selecting a field with invalid UTF-8 matched nothing](bugs/web/web-field-with-invalid-utf8-matched-nothing.md)
 - [The web page showed the level WARNING as unknown](bugs/web/web-level-of-a-stream-label.md)
 - [The web page searched another time range than its URL had](bugs/web/web-page-changed-the-time-range.md)
 - [The web page kept the labels of the previous tenant](bugs/web/web-page-kept-labels-of-another-tenant.md)
 - [The web page rounded values, and cut the labels of an axis](bugs/web/web-page-rounded-values.md)
 - [The web page showed a silent or dead node as healthy](bugs/web/web-page-showed-old-state-as-healthy.md)
+- [Words were case sensitive beside a digit or punctuation](bugs/web/words-with-digits-were-case-sensitive.md)
