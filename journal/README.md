@@ -648,6 +648,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The test of a corrupt WAL could read only the other copy](bugs/tests/corrupt-wal-test-read-the-other-copy.md)
 - [The test of a deletion required the removal of another tenant's cache files](bugs/tests/deletion-test-counted-another-tenants-cache.md)
 - [The test of a hedged push could cancel its own remote attempt](bugs/tests/hedge-test-canceled-its-remote-attempt.md)
+- [Tests of large results met the query timeout under the race detector](bugs/tests/large-results-timed-out-under-the-race-detector.md)
 - [A paused process could still answer](bugs/tests/pause-was-asynchronous.md)
 - [The probe of a port leaked its listener to a child process](bugs/tests/port-probe-leaked-a-listener.md)
 - [Tests of queries counted hedged bucket reads](bugs/tests/query-tests-counted-hedged-reads.md)

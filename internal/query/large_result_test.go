@@ -24,7 +24,11 @@ import (
 const smallLimitBytes = 32 << 20
 
 func newSmallCluster(t *testing.T) *testCluster {
-	return newTestCluster(t, 3, disableHedges, func(config *query.Config) { config.Memory = memorytest.NewManager(t, smallLimitBytes) })
+	return newTestCluster(t, 3, disableHedges, func(config *query.Config) {
+		config.Memory = memorytest.NewManager(t, smallLimitBytes)
+		// These tests check results and memory. With -race and beside each other, one of their queries can take over a minute.
+		config.Timeout = 10 * time.Minute
+	})
 }
 
 // runInEachState calls check while the data is unflushed, flushed and compacted.
