@@ -26,6 +26,20 @@ type Mapping struct {
 	LabelFields []string `cbor:"3,keyasint,omitempty"`
 	// TimeField replaces defaultTimeFields, unless it is empty.
 	TimeField string `cbor:"4,keyasint,omitempty"`
+	// DefaultTimestamp, unless it is missingTimestamp, is that of the Splunk events that have no time.
+	DefaultTimestamp int64 `cbor:"5,keyasint,omitempty" since:"2"`
+}
+
+// CanForward reports whether every node decodes r alike. The previous release lacks Mapping.DefaultTimestamp.
+func (r *Request) CanForward() bool {
+	return !r.UsesEarlierIdentity || r.getDefaultTimestamp() == missingTimestamp
+}
+
+func (r *Request) getDefaultTimestamp() int64 {
+	if r.Mapping == nil {
+		return missingTimestamp
+	}
+	return r.Mapping.DefaultTimestamp
 }
 
 // ParseMapping returns the mapping that the URL of a push selects, or nil if format needs none. index is from the path.
@@ -63,6 +77,12 @@ func ParseMapping(format Format, index, rawQuery string) (mapping *Mapping, err 
 		for _, name := range splunkLabelNames {
 			if value := parameters.Get(name); value != "" {
 				mapping.Labels = append(mapping.Labels, name+"="+value)
+			}
+		}
+		if text := parameters.Get("time"); text != "" {
+			var isValid bool
+			if mapping.DefaultTimestamp, isValid = parseEventTime(text); !isValid || mapping.DefaultTimestamp == missingTimestamp {
+				return nil, status.Errorf(status.InvalidArgument, "invalid parameter time=%.40q; expected ISO 8601 or Unix time, after the Unix epoch", text)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package push
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 )
 
@@ -20,12 +21,12 @@ const (
 func (d *Decoder) decodeSplunkEvents(request *Request, message []byte) {
 	e := d.beginEvents(request, message, splunkLabelNames, nil)
 	var items []byte
-	e.json.readSequence(func() { items = append(items, e.decodeSplunkEvent()) })
+	e.json.readSequence(func() { items = append(items, e.decodeSplunkEvent(request.getDefaultTimestamp())) })
 	d.batch.Rejection.Items = viewString(items)
 }
 
 // decodeSplunkEvent returns the item of Rejection.Items.
-func (e *eventDecoder) decodeSplunkEvent() byte {
+func (e *eventDecoder) decodeSplunkEvent(defaultTimestamp int64) byte {
 	s := e.json
 	var line, timeText []byte
 	for key := range s.readMembers() {
@@ -49,7 +50,7 @@ func (e *eventDecoder) decodeSplunkEvent() byte {
 	if timeText != nil {
 		timestamp = e.requireEventTime("time", timeText)
 	} else {
-		timestamp = e.selectTimestamp()
+		timestamp = cmp.Or(e.selectTimestamp(), defaultTimestamp)
 	}
 	code := byte(SplunkInvalidFormat)
 	if line == nil {
@@ -90,14 +91,14 @@ func (e *eventDecoder) decodeSplunkFields() {
 	}
 }
 
-// decodeSplunkRaw reads lines of text, which have no timestamps.
+// decodeSplunkRaw reads lines of text, which have no timestamps of their own.
 func (d *Decoder) decodeSplunkRaw(request *Request, message []byte) {
 	e := d.beginEvents(request, message, splunkLabelNames, nil)
 	var items []byte
 	for line := range bytes.Lines(e.json.data) {
 		line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
 		e.selectStream()
-		items = append(items, getSplunkItem(e.addEvent(missingTimestamp, line), SplunkInvalidFormat))
+		items = append(items, getSplunkItem(e.addEvent(request.getDefaultTimestamp(), line), SplunkInvalidFormat))
 		if e.err != nil {
 			return
 		}

@@ -55,6 +55,27 @@ func TestSplunkRawLines(t *testing.T) {
 		mustDecode(t, newEventRequest(t, SplunkRaw, "host=h&label=service_name=web", " a {\r", "", "b")), ignoreDerivedFields)
 }
 
+func TestSplunkTimeParameterAppliesToEventsWithoutATime(t *testing.T) {
+	const labels, query = `{service_name="web"}`, "label=service_name=web&time=1799999940.5"
+	raw := newEventRequest(t, SplunkRaw, query, "b", "a", "a")
+	checkEqual(t, []outputEntry{
+		{Labels: labels, Timestamp: eventTime + 5e8, Line: "b"}, {Labels: labels, Timestamp: eventTime + 5e8, Line: "a"},
+		{Labels: labels, Timestamp: eventTime + 5e8, Line: "a"},
+	}, mustDecode(t, raw), ignoreDerivedFields)
+	checkEqual(t, []outputEntry{
+		{Labels: labels, Timestamp: eventTime, Line: "a"}, {Labels: labels, Timestamp: eventTime, Line: `{"ts":1799999940}`},
+		{Labels: labels, Timestamp: eventTime + 5e8, Line: "c"},
+	}, mustDecode(t, newEventRequest(t, SplunkEvents, query, `{"event":"a","time":1799999940}{"event":{"ts":1799999940}}{"event":"c"}`)), ignoreDerivedFields)
+
+	for _, text := range []string{"now", "0", "-1"} {
+		_, err := ParseMapping(SplunkRaw, "", "time="+text)
+		checkEqual(t, true, err != nil)
+	}
+	checkEqual(t, true, raw.CanForward())
+	raw.UsesEarlierIdentity = true
+	checkEqual(t, false, raw.CanForward())
+}
+
 func FuzzSplunkEvents(f *testing.F) { fuzzEvents(f, SplunkEvents, strings.Join(splunkExample, "\n")) }
 
 func FuzzSplunkRaw(f *testing.F) { fuzzEvents(f, SplunkRaw, "a\r\n\na") }

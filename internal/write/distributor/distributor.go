@@ -237,7 +237,7 @@ func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, bu
 
 // route processes a push here or on one of the tenant's distributors.
 func (d *Distributor) route(ctx context.Context, j *pushJob) (push.Rejection, error) {
-	if target, isRemote := d.selectDistributor(d.config.Rings.Current(), j); isRemote {
+	if target, isRemote := d.selectDistributor(d.config.Rings.Current(), j); isRemote && j.request.CanForward() {
 		return d.forward(ctx, target, j)
 	}
 	return d.process(ctx, j)
