@@ -31,7 +31,7 @@ type Config struct {
 	ExternalBucket *ExternalBucket
 	// ServeArguments are appended to the arguments of each node.
 	ServeArguments []string
-	// HasLinks sets Cluster.Links, which needs NodeCount further ports.
+	// HasLinks sets Cluster.Links.
 	HasLinks bool
 	// NodeEnvironment holds further environment variables of each node, as NAME=VALUE.
 	NodeEnvironment []string

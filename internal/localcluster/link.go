@@ -36,11 +36,11 @@ type proxiedConnection struct {
 	delay atomic.Int64
 }
 
-// startLinks starts a proxy for each node of config, on the ports that follow those of the cluster. They run until ctx ends.
+// startLinks starts a proxy for each node of config, on ephemeral ports. They run until ctx ends.
 func startLinks(ctx context.Context, config Config) (*Links, error) {
 	links := new(Links)
 	for index := range config.NodeCount {
-		listener, err := net.Listen("tcp", formatAddress(config.BasePort+2*config.NodeCount+1+index))
+		listener, err := net.Listen("tcp", formatAddress(0))
 		if err != nil {
 			return nil, fmt.Errorf("start the proxy of node %d: %w", index, err)
 		}

@@ -6,7 +6,19 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"ringlog/internal/require"
 )
+
+// The ports after a cluster's belong to the next cluster.
+func TestLinksDoNotUseThePortsAfterTheCluster(t *testing.T) {
+	listener, err := net.Listen("tcp", formatAddress(0))
+	require.NoError(t, err)
+	defer listener.Close()
+	const portCount = 3
+	_, err = startLinks(t.Context(), Config{NodeCount: 1, BasePort: listener.Addr().(*net.TCPAddr).Port - portCount})
+	require.NoError(t, err)
+}
 
 func TestLinkDelaysDataWithoutSerializingIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -54,12 +54,16 @@ func startSeaweedFS(t *testing.T) string {
 func TestEndToEndTestsPassOnSeaweedFS(t *testing.T) {
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
 	require.NoError(t, os.WriteFile(credentialsFile, []byte(seaweedFSCredentials), 0o600))
-	output := runCommand(t, exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-timeout=25m", "-v", "ringlog/test"),
-		clustertest.S3AddressVariable+"="+startSeaweedFS(t), clustertest.S3CredentialsFileVariable+"="+credentialsFile)
-	// The skipped test shows that the variables took effect.
-	for _, expected := range []string{"--- PASS: TestUserCases", "--- SKIP: TestObjectStoreFaultsChangeNoResult"} {
-		if !strings.Contains(output, expected) {
-			t.Errorf("the output lacks %q:\n%s", expected, output)
-		}
+	variables := []string{clustertest.S3AddressVariable + "=" + startSeaweedFS(t), clustertest.S3CredentialsFileVariable + "=" + credentialsFile}
+	runTests := func(flags ...string) string {
+		arguments := append([]string{"test", "ringlog/test", "-vet=off", "-count=1", "-timeout=25m"}, flags...)
+		return runCommand(t, exec.CommandContext(t.Context(), "go", arguments...), variables...)
 	}
+	// The skipped test shows that the variables take effect.
+	const skippedTest = "TestObjectStoreFaultsChangeNoResult"
+	if output := runTests("-v", "-run", skippedTest); !strings.Contains(output, "--- SKIP: "+skippedTest) {
+		t.Fatalf("%s was not skipped:\n%s", skippedTest, output)
+	}
+	// Without -v, the output has only the failed tests.
+	runTests()
 }
