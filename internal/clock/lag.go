@@ -35,8 +35,8 @@ type lagBounds struct {
 	hasUnknownPeer  bool
 }
 
-// selectEarliest returns the one of readings with the least lower bound, or the zero Reading if all are absent.
-func selectEarliest(readings []Reading) (selected Reading) {
+// SelectEarliest returns the one of readings with the least lower bound, or the zero Reading if all are absent.
+func SelectEarliest(readings []Reading) (selected Reading) {
 	for _, reading := range readings {
 		if reading.isAbsent() {
 			continue
@@ -54,10 +54,10 @@ func (t *lagTracker) recordTimes(instant time.Time, own Reading, peers []Reading
 		return slices.DeleteFunc(readings, func(reading Reading) bool { return reading.isAbsent() || instant.Sub(reading.instant) > maxAge })
 	}
 	// A node may have used the time of a reading until the next vote.
-	t.history = removeOlder(append(t.history, own, selectEarliest(peers)), LagHistory+voteInterval)
-	next := lagBounds{current: selectEarliest(peers), recent: selectEarliest(t.history), hasUnknownPeer: slices.ContainsFunc(peers, Reading.isAbsent)}
+	t.history = removeOlder(append(t.history, own, SelectEarliest(peers)), LagHistory+voteInterval)
+	next := lagBounds{current: SelectEarliest(peers), recent: SelectEarliest(t.history), hasUnknownPeer: slices.ContainsFunc(peers, Reading.isAbsent)}
 	if next.hasUnknownPeer {
-		next.current = selectEarliest(removeOlder(slices.Clone(t.history), adoptionDelay))
+		next.current = SelectEarliest(removeOlder(slices.Clone(t.history), adoptionDelay))
 	}
 	t.bounds.Store(&next)
 }

@@ -20,3 +20,7 @@ func (n *node) newClock(s *services) *clock.Clock {
 		Registerer:        n.registry,
 	})
 }
+
+func (s *services) getClockLag() clock.Lag {
+	return s.peerClocks.ExtendLag(s.clock.GetLag(), s.rings.Current())
+}

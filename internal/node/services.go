@@ -297,7 +297,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		s.recent.Replicas = s.ingester
 	}
 	s.querier = n.newQuerier(s, replicas)
-	s.querier.GetClockLag = s.clock.GetLag
+	s.querier.GetClockLag = s.getClockLag
 	s.erasure = n.newErasure(s)
 	s.ruler = n.newRuler(s)
 	s.committer, s.audit = s.newCommitter(), s.newAuditLog()

@@ -1,14 +1,12 @@
 package query_test
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"ringlog/internal/clock"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
 )
@@ -60,32 +58,37 @@ func TestCursorOfANodeWhoseClockIsAheadResumesOnAnotherNode(t *testing.T) {
 	f.requireLines(expected...)
 }
 
-// checkLines is requireLines for a known bug.
-func (f *followTest) checkLines(expected []string) error {
-	if actual := mustSucceed(f.readLines()); !slices.Equal(expected, actual) {
-		return fmt.Errorf("expected %q, actual %q", expected, actual)
-	}
-	return nil
-}
-
-func TestResumeFindsAPushThroughAnUnreadNodeThatKeepsAnEarlierTime(t *testing.T) {
+func TestResumeFindsAPushThroughANodeThatKeepsAnEarlierTime(t *testing.T) {
 	f := newFollowTest(t)
 	f.clock.advance(time.Hour)
+	f.setClockLag(time.Hour)
 	f.requireLines()
 	f.pushLine(0, 1, 100)
 	f.resumeFollower()
-	knownbug.Expect(t, "A tail can omit lines while the nodes disagree on the time", func() error { return f.checkLines([]string{"100"}) })
+	f.requireLines("100")
 }
 
-func TestResumeFindsAnObjectOfACompactorWhoseTimeIsBehind(t *testing.T) {
+func TestResumeWithinAReplayFindsAnObjectOfACompactorWhoseTimeIsBehind(t *testing.T) {
 	f := newFollowTest(t)
 	// Objects have the real time.
 	f.clock.now.Store(time.Now().Add(time.Hour).UnixMicro())
+	f.setClockLag(time.Hour)
 	f.openFollower()
 	expected := f.pushRange(0, 100, 1)
 	f.publishAndCompact()
-	mustSucceed(f.resumeAt(f.arrival)) // A replay has reached this position.
-	knownbug.Expect(t, "A tail can omit lines while the nodes disagree on the time", func() error { return f.checkLines(expected) })
+	f.clock.advance(2 * time.Hour)
+	f.resumeFollower()
+	for range 3 {
+		// The client has received only a position within the replay, whether or not the Follower has finished that.
+		mustSucceed(f.resumeAt(f.arrival))
+		mustSucceed(f.resumeAt(f.arrival))
+		f.requireLines(expected...)
+	}
+	f.clock.advance(time.Second)
+	f.requireLines()
+	if cursor := f.follower.GetCursor(f.follower.GetPosition()); cursor.Backlog.EndArrival != 0 {
+		t.Errorf("the cursor after the replay still selects the objects since %d", cursor.Backlog.EndArrival)
+	}
 }
 
 func TestResumeFindsArrivalsOfTheOldTimeInObjectsThatWereCreatedAfterACorrection(t *testing.T) {

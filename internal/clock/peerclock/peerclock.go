@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/clock"
@@ -22,6 +23,8 @@ type readResponse struct {
 	UnixMicroseconds int64 `cbor:"1,keyasint"`
 	// CorrectedMicroseconds is 0 unless correctedTimeFeature is active and the node trusts its time.
 	CorrectedMicroseconds int64 `cbor:"2,keyasint,omitempty" since:"2"`
+	// SlowestMicroseconds is 0 unless CorrectedMicroseconds is set, and the node has read an earlier corrected time from another.
+	SlowestMicroseconds int64 `cbor:"3,keyasint,omitempty" since:"2"`
 }
 
 var correctedTimeFeature = version.Feature{Name: "the corrected time of a peer", Version: 2}
@@ -34,24 +37,44 @@ type LocalClock interface {
 
 // Reader reads the clocks of a node's peers. It is not safe for concurrent use.
 type Reader struct {
-	nodeID model.NodeID
-	client *transport.Client
+	nodeID   model.NodeID
+	client   *transport.Client
+	local    LocalClock
+	versions *version.Gate
 	// readings holds the last reading of each selected peer, so that a peer's outage does not change a vote.
 	readings map[model.NodeID]clock.Reading
+	// times has an element for each serving node that was read.
+	times map[model.NodeID]peerTime
 	// correctedTimes is the result of GetPeerTimes.
 	correctedTimes []clock.Reading
+	// slowest is the earliest peerTime.own of times.
+	slowest atomic.Pointer[clock.Reading]
+	// readVersion is the least ringVersion of times. votedVersion is the one that the clock's Lag reflects, or 0.
+	readVersion  uint64
+	votedVersion atomic.Uint64
 }
 
 // NewReader returns a Reader, and makes server answer the Readers of other nodes from local.
 func NewReader(server *transport.Server, client *transport.Client, local LocalClock, versions *version.Gate) *Reader {
-	transport.HandleTyped(server, transport.MethodReadClock, func(context.Context, struct{}) (readResponse, error) {
-		response := readResponse{UnixMicroseconds: local.ReadWallClock().UnixMicro()}
-		if now, isTrusted := local.ReadCorrectedClock(); isTrusted && versions.IsActive(correctedTimeFeature) {
-			response.CorrectedMicroseconds = now.UnixMicro()
+	r := &Reader{
+		nodeID: server.GetPeer().ID, client: client, local: local, versions: versions,
+		times: map[model.NodeID]peerTime{}, correctedTimes: []clock.Reading{{}},
+	}
+	r.slowest.Store(&clock.Reading{})
+	transport.HandleTyped(server, transport.MethodReadClock, r.serveRead)
+	return r
+}
+
+func (r *Reader) serveRead(context.Context, struct{}) (readResponse, error) {
+	response := readResponse{UnixMicroseconds: r.local.ReadWallClock().UnixMicro()}
+	if now, isTrusted := r.local.ReadCorrectedClock(); isTrusted && r.versions.IsActive(correctedTimeFeature) {
+		response.CorrectedMicroseconds = now.UnixMicro()
+		if slowest := *r.slowest.Load(); r.isBehind(slowest) {
+			earliest, _ := slowest.GetBounds(time.Now())
+			response.SlowestMicroseconds = earliest.UnixMicro()
 		}
-		return response, nil
-	})
-	return &Reader{nodeID: server.GetPeer().ID, client: client, correctedTimes: []clock.Reading{{}}}
+	}
+	return response, nil
 }
 
 // GetPeerTimes implements clock.Config.GetPeerTimes.
@@ -63,15 +86,13 @@ func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Read
 	if current == nil {
 		return []clock.Reading{{}}
 	}
-	peers := selectPeers(current.GetServingNodes(), r.nodeID)
-	readings := make([]clock.Reading, len(peers))
-	r.correctedTimes = make([]clock.Reading, len(peers))
-	if len(current.GetServingNodes()) > len(peers)+1 {
-		r.correctedTimes = append(r.correctedTimes, clock.Reading{})
-	}
+	r.votedVersion.Store(r.readVersion)
+	voters := selectPeers(current.GetServingNodes(), r.nodeID)
+	peers := slices.Concat(voters, r.selectFurtherPeers(current, voters))
+	readings, times := make([]clock.Reading, len(peers)), make([]peerTime, len(peers))
 	var calls sync.WaitGroup
 	for index, peer := range peers {
-		readings[index] = r.readings[peer.ID]
+		readings[index], times[index] = r.readings[peer.ID], peerTime{readTime: time.Now(), ringVersion: current.Version}
 		if !r.client.IsHealthy(peer) {
 			continue
 		}
@@ -79,10 +100,15 @@ func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Read
 			sendTime := time.Now()
 			if response, err := transport.CallTyped[struct{}, readResponse](ctx, r.client, peer, transport.MethodReadClock, struct{}{}); err == nil {
 				receiveTime := time.Now()
-				reading := clock.NewReading(time.UnixMicro(response.UnixMicroseconds), time.Microsecond, sendTime, receiveTime)
-				readings[index] = reading.Narrow(readings[index])
+				newReading := func(microseconds int64) clock.Reading {
+					return clock.NewReading(time.UnixMicro(microseconds), time.Microsecond, sendTime, receiveTime)
+				}
+				readings[index] = newReading(response.UnixMicroseconds).Narrow(readings[index])
 				if response.CorrectedMicroseconds != 0 {
-					r.correctedTimes[index] = clock.NewReading(time.UnixMicro(response.CorrectedMicroseconds), time.Microsecond, sendTime, receiveTime)
+					times[index].own = newReading(response.CorrectedMicroseconds)
+				}
+				if response.SlowestMicroseconds != 0 {
+					times[index].relayed = newReading(response.SlowestMicroseconds)
 				}
 			}
 		})
@@ -90,9 +116,12 @@ func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Read
 	calls.Wait()
 	r.readings = map[model.NodeID]clock.Reading{}
 	for index, peer := range peers {
-		r.readings[peer.ID] = readings[index]
+		if r.times[peer.ID] = times[index]; index < len(voters) {
+			r.readings[peer.ID] = readings[index]
+		}
 	}
-	return readings
+	r.summarizeTimes(current, voters)
+	return readings[:len(voters)]
 }
 
 // selectPeers spaces the peers evenly over the zones and within them, since the nodes of a zone, and those with adjacent

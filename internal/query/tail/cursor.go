@@ -54,12 +54,23 @@ type Cursor struct {
 	OldArrivals model.TimeRange
 	// CorrectedFrom is the From of the last correction that OldArrivals covers. Several nodes may record that one.
 	CorrectedFrom int64
-	// Backlog is zero once the earlier entries are sent.
+	// Backlog has no Limit once the earlier entries are sent.
 	Backlog backlogSelection
 }
 
 // backlogSelection is the newest Limit entries from the timestamp Start on, of those that arrived before EndArrival.
+//
+// Without a Limit, EndArrival is 0, or the position at which an unfinished replay began. The previous release ignores that.
 type backlogSelection struct{ Start, Limit, EndArrival int64 }
+
+// getReplayStart returns a position at which all objects had been read that were created before it. A position within a replay
+// lacks that property: the replay follows the arrivals, and a node whose time is ahead assigns some that are after the CreatedAt of their object.
+func (c *Cursor) getReplayStart() int64 {
+	if c.Backlog.Limit == 0 && c.Backlog.EndArrival != 0 {
+		return min(c.Position, c.Backlog.EndArrival)
+	}
+	return c.Position
+}
 
 // getSlowestTime returns a time that the clocks of all nodes have reached. It ignores a forward step until each attempt that
 // arrived before the step is visible.
@@ -110,13 +121,13 @@ func (c *Cursor) isInFuture(now time.Time) bool {
 	return max(c.Position, c.OpenedAt) > now.Add(maxPositionLead).UnixMicro()
 }
 
-// getFirstCreation returns a time from which the objects were created that hold the entries of c with an arrival from firstArrival on.
+// getFirstCreation returns a time from which the objects were created that hold the unread entries of a replay from replayStart.
 // After a backward correction, that precedes the arrivals of the old time.
-func (c *Cursor) getFirstCreation(querier *query.Services, firstArrival int64) int64 {
-	firstCreation := firstArrival
+func (c *Cursor) getFirstCreation(querier *query.Services, replayStart int64) int64 {
+	firstCreation := replayStart
 	_, corrections := listCorrections(querier, 0)
 	for _, correction := range corrections {
-		if correction.From+correctionMargin >= firstArrival {
+		if correction.From+correctionMargin >= replayStart {
 			// A tail that opened after the correction has no entry of the old time to send.
 			firstCreation = min(firstCreation, max(correction.To-correctionMargin, c.OpenedAt))
 		}

@@ -97,6 +97,8 @@ type followProgress struct {
 	objectWaitStart time.Time
 	// replayedSources holds the sources that the last complete replay has read. It is never modified.
 	replayedSources map[plan.SourceKey]bool
+	// replayRanges holds the positions of the replays, oldest first. That of an unfinished one has no end. It is never modified.
+	replayRanges []model.TimeRange
 }
 
 func newFollower(querier *query.Services, request logs.Request, origin Cursor, limits Limits) *Follower {
@@ -154,6 +156,7 @@ func Resume(ctx context.Context, querier *query.Services, request logs.Request, 
 	}
 	f := newFollower(querier, request, cursor, limits)
 	f.objects.hasGap, f.progress.isReplaying = true, true
+	f.progress.beginReplayRange(cursor.getReplayStart())
 	if cursor.Backlog.Limit == 0 {
 		return nil, f, nil
 	}
@@ -184,6 +187,11 @@ func (f *Follower) GetCursor(position int64) Cursor {
 	cursor := f.origin
 	if position != 0 {
 		cursor.Position, cursor.Backlog = position, backlogSelection{}
+		for _, positions := range slices.Backward(f.getProgress().replayRanges) {
+			if positions.Contains(position) {
+				cursor.Backlog.EndArrival = positions.Min
+			}
+		}
 	}
 	return cursor
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
 )
@@ -39,8 +40,31 @@ func (f *Follower) startReplay(firstArrival int64, readAt time.Time, objectKeys 
 		reader: f.querier.Logs.NewArrivalReader(f.request, filter), readAt: readAt, objectKeys: objectKeys,
 		withheld: newWithheldEntries(f.objects.pending),
 	}
-	f.objects.replay.reader.FirstCreation = f.origin.getFirstCreation(f.querier, filter.First)
+	var replayStart int64
+	f.updateProgress(func(progress *followProgress) { replayStart = progress.beginReplayRange(progress.completeArrival) })
+	f.objects.replay.reader.FirstCreation = f.origin.getFirstCreation(f.querier, replayStart)
 	f.objects.replay.reader.Reservation = f.objects.reservation
+}
+
+// maxReplayRanges bounds followProgress.replayRanges. A slow client can be several replays behind.
+const maxReplayRanges = 8
+
+// beginReplayRange adds a range from start unless the last one is unfinished, and returns the start of the last one.
+func (p *followProgress) beginReplayRange(start int64) int64 {
+	if count := len(p.replayRanges); count > 0 && p.replayRanges[count-1].Max == math.MaxInt64 {
+		return p.replayRanges[count-1].Min
+	}
+	ranges := append(slices.Clone(p.replayRanges), model.TimeRange{Min: start, Max: math.MaxInt64})
+	if len(ranges) > maxReplayRanges {
+		ranges = slices.Replace(ranges, 0, 2, ranges[0].Union(ranges[1]))
+	}
+	p.replayRanges = ranges
+	return start
+}
+
+func (p *followProgress) endReplayRange() {
+	p.replayRanges = slices.Clone(p.replayRanges)
+	p.replayRanges[len(p.replayRanges)-1].Max = p.completeArrival
 }
 
 // continueReplay reads the remaining pages. After an error it continues with the page that failed.
@@ -71,6 +95,7 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 		}
 		f.updateProgress(func(progress *followProgress) { progress.replayedSources = replayed })
 	}
+	f.updateProgress((*followProgress).endReplayRange)
 	f.objects.replay = nil
 	f.objects.reservation.Release()
 	return nil

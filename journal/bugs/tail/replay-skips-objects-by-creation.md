@@ -9,6 +9,6 @@ old time in objects with an earlier creation time. A second snapshot, or a secon
 
 **Cost.** Such a tail's replays list the objects since the correction, until its position has passed the old time.
 
-**Left.** If a compactor's time is over a minute behind a distributor's, a resume from the middle of a replay can still skip its object. `TestResumeFindsAnObjectOfACompactorWhoseTimeIsBehind` is the expected failure.
+A compactor whose time is behind [needed a further fix](nodes-kept-different-times.md).
 
 **Test.** `TestResumeFindsArrivalsOfTheOldTimeInObjectsThatWereCreatedAfterACorrection`.

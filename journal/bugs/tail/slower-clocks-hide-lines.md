@@ -22,7 +22,7 @@ after the last arrival of its sources (`TestCursorOfANodeWhoseClockIsAheadResume
 **Cost.** A tail opens 1 s later in a cluster of over five nodes, while a peer is down, and before `finalize-upgrade`. One that opens within 10 s of
 a forward step can send lines that arrived since the step and precede `start` or `limit`.
 
-**Left.** A node that keeps an earlier time for over a minute is noticed only by the up to four nodes that read its clock. `TestResumeFindsAPushThroughAnUnreadNodeThatKeepsAnEarlierTime` is the expected failure.
+A node that kept an earlier time for over a minute [needed a further fix](nodes-kept-different-times.md).
 
 **Tests.** `TestLagCoversAForwardStepUntilUnreadNodesHaveAdoptedIt`, `TestLagLastsWhileAPeerKeepsAnEarlierTime`,
 `TestFollowerOpensAfterTheSlowestClockHasReachedItsOpeningTime` and `TestFollowerPassesPushesThroughANodeThatHasNotAdoptedAForwardStep`.
