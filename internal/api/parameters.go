@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/clock"
 	"ringlog/internal/query/admission"
 	"ringlog/internal/query/control"
+	"ringlog/internal/query/plan"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
@@ -36,9 +37,10 @@ type parameters struct {
 	isTimeFixed bool
 	err         error
 
-	ctx       context.Context
-	scheduler *sched.Scheduler
-	clock     clock.Source
+	ctx          context.Context
+	queryTimeout time.Duration
+	scheduler    *sched.Scheduler
+	clock        clock.Source
 }
 
 // parseParameters reads the URL query and a form-encoded body.
@@ -54,14 +56,16 @@ func (s *server) parseParameters(writer http.ResponseWriter, request *http.Reque
 	}
 	return &parameters{
 		values: request.Form, now: s.Clock.Now().UnixNano(), err: err,
-		ctx: request.Context(), scheduler: s.Scheduler, clock: s.Clock,
+		ctx: request.Context(), queryTimeout: s.QueryTimeout, scheduler: s.Scheduler, clock: s.Clock,
 	}
 }
 
 // runInSlot calls compile, which parses a query, in a CPU slot of the tenant, unless there is an earlier error.
 func (p *parameters) runInSlot(compile func() error) {
 	if p.err == nil {
-		p.err = p.scheduler.Run(p.ctx, getSlotRequest(p.ctx), func(func() error) error { return compile() })
+		ctx, cancel := plan.WithQueryDeadline(p.ctx, cmp.Or(p.queryTimeout, plan.DefaultTimeout))
+		defer cancel()
+		p.err = p.scheduler.Run(ctx, getSlotRequest(ctx), func(func() error) error { return compile() })
 	}
 }
 

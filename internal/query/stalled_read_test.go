@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/sched"
@@ -32,11 +31,11 @@ func TestStalledReadOfARecordLeavesTheTenantACPUSlot(t *testing.T) {
 		_, _ = c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, 100))
 	})
 	waittest.WaitUntil(t, time.Minute, "the read has stalled", func() bool { return readCount.Load() > 0 })
-	acquireSlot := func(tenant string, timeout time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	acquireSlot := func(tenant string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		return c.queriers[0].config.Scheduler.Run(ctx, sched.Request{Class: sched.Search, Tenant: tenant}, func(func() error) error { return nil })
 	}
-	mustSucceed(0, acquireSlot("other", time.Minute))
-	knownbug.Expect(t, "Stalled disk reads block a tenant's queries on that node", func() error { return acquireSlot(testTenant, time.Second) })
+	mustSucceed(0, acquireSlot("other"))
+	mustSucceed(0, acquireSlot(testTenant))
 }

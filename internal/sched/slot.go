@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"ringlog/internal/sched/fairqueue"
@@ -79,6 +80,35 @@ func (s *Slot) RunBlocking(ctx context.Context, operation func() error) error {
 		return err
 	}
 	return operationError
+}
+
+// RunDiskRead calls read, which rarely blocks, and releases the slot only once it has taken overrunTimeout. RunBlocking would
+// queue the holder behind the other waiters for each read of the page cache. If it fails with the cause of ctx, the slot is not held.
+func (s *Slot) RunDiskRead(ctx context.Context, read func()) error {
+	if s == nil || s.tenant == nil {
+		read()
+		return nil
+	}
+	var release sync.WaitGroup
+	release.Add(1)
+	timer := time.AfterFunc(overrunTimeout, func() {
+		s.Release()
+		release.Done()
+	})
+	isReleased := false
+	func() {
+		// After a panic too, the timer must not use the slot concurrently with its holder.
+		defer func() {
+			if isReleased = !timer.Stop(); isReleased {
+				release.Wait()
+			}
+		}()
+		read()
+	}()
+	if !isReleased {
+		return nil
+	}
+	return s.acquire(ctx)
 }
 
 // GetWaitTime returns the total time that the slot has spent in the queue.

@@ -225,7 +225,10 @@ func (t *Task) VisitRecord(ctx context.Context, index int, visit func(record []b
 	defer func() { bufferpool.Put(payload) }()
 	var err error
 	if reader != nil {
-		payload, err = reader.ReadRecord(listed.Partition, listed.ID, payload)
+		read := func() { payload, err = reader.ReadRecord(listed.Partition, listed.ID, payload) }
+		if err := t.slot.RunDiskRead(ctx, read); err != nil {
+			return err
+		}
 	}
 	switch {
 	case reader == nil || err != nil && status.GetCode(err) == status.NotFound:

@@ -21,6 +21,7 @@ func (p *partition) readEntry(record *replica.Record, buffer []byte) ([]byte, er
 	if record.IsPlaceholder() {
 		return nil, errPlaceholder
 	}
+	defer p.ingester.config.Disk.readProgress.startRead().Add(-1)
 	return p.ingester.log.Read(record.Location, buffer)
 }
 

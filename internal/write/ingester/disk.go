@@ -39,6 +39,7 @@ type Disk struct {
 	// isStalled is the last result of checkStalls.
 	isStalled                 atomic.Bool
 	walProgress, fileProgress writeProgress
+	readProgress              readProgress
 
 	// removalMutex keeps a removal from overtaking the write of the same replica file. It precedes identityMutex.
 	removalMutex sync.RWMutex

@@ -38,7 +38,7 @@ type diskFault struct {
 	deferredChanges []func() error
 }
 
-// GetFault returns nil unless the disk has failed or stalled a write, or lost a file.
+// GetFault returns nil unless the disk has failed a write, stalled a write or a read, or lost a file.
 func (d *Disk) GetFault() error {
 	d.fault.mutex.Lock()
 	defer d.fault.mutex.Unlock()
@@ -56,6 +56,8 @@ func (d *Disk) reportError(err error) {
 	case errors.Is(d.fault.err, vfs.ErrFileLost):
 	case errors.Is(err, vfs.ErrFileLost):
 		d.fault.err = status.Errorf(status.Unavailable, "data directory %s has lost a file, so the node must be restarted: %w", d.directory, err)
+	case d.fault.err == nil && errors.Is(err, errStalledRead):
+		d.fault.err = status.Errorf(status.Unavailable, "data directory %s is not readable: %w", d.directory, err)
 	case d.fault.err == nil:
 		d.fault.err = status.Errorf(status.Unavailable, "data directory %s is not writable: %w", d.directory, err)
 	}

@@ -12,7 +12,10 @@ import (
 // keeps a pause of the process from looking like a stall.
 const maxStalledChecks = 10
 
-var errStalled = fmt.Errorf("no write has finished for %s", maxStalledChecks*diskCheckInterval)
+var (
+	errStalled     = fmt.Errorf("no write has finished for %s", maxStalledChecks*diskCheckInterval)
+	errStalledRead = fmt.Errorf("a read of the WAL has not finished for %s", maxStalledChecks*diskCheckInterval)
+)
 
 // writeProgress detects writes of one kind that neither succeed nor fail.
 type writeProgress struct {
@@ -34,12 +37,41 @@ func (p *writeProgress) checkStall() bool {
 	return p.stalledCheckCount >= maxStalledChecks
 }
 
-// checkStalls starts a fault if the writes of the WAL or of the other files are stalled.
+// readProgress detects a single read that does not return, while other reads may finish.
+type readProgress struct {
+	// pendingCounts holds the reads in progress. New reads count in the element currentIndex, so the other one only drains.
+	pendingCounts [2]atomic.Int64
+	currentIndex  atomic.Uint32
+	// Only checkStall uses stalledCheckCount.
+	stalledCheckCount int
+}
+
+// startRead returns the counter that the caller must decrement after the read.
+func (p *readProgress) startRead() *atomic.Int64 {
+	pendingCount := &p.pendingCounts[p.currentIndex.Load()]
+	pendingCount.Add(1)
+	return pendingCount
+}
+
+// checkStall reports whether one read has been in progress during the last maxStalledChecks calls.
+func (p *readProgress) checkStall() bool {
+	if drainingIndex := 1 - p.currentIndex.Load(); p.pendingCounts[drainingIndex].Load() > 0 {
+		p.stalledCheckCount++
+	} else {
+		p.stalledCheckCount = 0
+		p.currentIndex.Store(drainingIndex)
+	}
+	return p.stalledCheckCount >= maxStalledChecks
+}
+
+// checkStalls starts a fault if the writes of the WAL or of the other files, or a read of the WAL, are stalled.
 func (d *Disk) checkStalls() {
-	isWALStalled, areFilesStalled := d.walProgress.checkStall(), d.fileProgress.checkStall()
-	d.isStalled.Store(isWALStalled || areFilesStalled)
-	if d.isStalled.Load() {
+	isWALStalled, areFilesStalled, isReadStalled := d.walProgress.checkStall(), d.fileProgress.checkStall(), d.readProgress.checkStall()
+	d.isStalled.Store(isWALStalled || areFilesStalled || isReadStalled)
+	if isWALStalled || areFilesStalled {
 		d.reportError(errStalled)
+	} else if isReadStalled {
+		d.reportError(errStalledRead)
 	}
 }
 
