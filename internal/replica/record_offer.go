@@ -18,8 +18,8 @@ import (
 // A replica that disagrees only causes a copy, which the next round omits.
 
 const (
-	// maxOfferDelay is the age from which a record is flushed instead of offered, and from which an offer shows a lag. An
-	// owner that responds reports ErrRoundsLag earlier.
+	// maxOfferDelay is the age from which a record is flushed, even if its offer is unanswered. An owner that responds reports
+	// ErrRoundsLag earlier, but not for the records of a round that has started.
 	maxOfferDelay = 50 * time.Second
 	// maxOfferedFlushes bounds the unanswered offers of one tenant, in multiples of Policy.FlushBytes.
 	maxOfferedFlushes = 16
@@ -36,7 +36,7 @@ var ErrRoundsLag = errors.New("the rounds of the tenant lag")
 
 // recordOffers is the state of offering records to rounds.
 type recordOffers struct {
-	// offeredIDs holds the records of the unanswered offers.
+	// offeredIDs holds the records of the unanswered offers, until they reach maxOfferDelay.
 	offeredIDs model.IDSet
 	// offerTime is when the records that had reached Policy.OfferAge were last offered.
 	offerTime time.Time
@@ -100,6 +100,7 @@ func (r *Replica) advanceOffers(now time.Time) {
 	candidates := r.listFlushCandidates(now)
 	if isDue {
 		r.offerTime = now
+		r.expireOffers(now)
 	} else if len(candidates.requested) == 0 {
 		return
 	}
@@ -113,6 +114,20 @@ func (r *Replica) advanceOffers(now time.Time) {
 			r.startOffer(tenant, batch)
 		}
 	}
+}
+
+// expireOffers leaves the offered records of age maxOfferDelay to flushes. Their round may wait for minutes for a builder or an
+// owner whose requests to the bucket hang.
+func (r *Replica) expireOffers(now time.Time) {
+	var expiredIDs model.IDSet
+	for record := range r.iterateRecords(r.offeredIDs.Intersect(r.recordIDs)) {
+		if now.Sub(record.storeTime) >= maxOfferDelay {
+			expiredIDs.Add(record.ID)
+			r.startFallback(record.Tenant, now.Add(fallbackTime))
+			r.isSummaryDue = true
+		}
+	}
+	r.offeredIDs = r.offeredIDs.Subtract(expiredIDs)
 }
 
 // offerBatch holds the records of one tenant's next offer.
@@ -144,7 +159,7 @@ func (r *Replica) collectOfferBatches(now time.Time, candidates *flushCandidates
 		}
 		age := now.Sub(record.storeTime)
 		batch.flushBytes += record.estimateFlushBytes()
-		batch.hasLag = batch.hasLag || age >= maxOfferDelay || batch.flushBytes/maxOfferedFlushes > r.config.Policy.FlushBytes
+		batch.hasLag = batch.hasLag || batch.flushBytes/maxOfferedFlushes > r.config.Policy.FlushBytes
 		switch {
 		case r.isUrgent(record, candidates) && !record.hasUrgentOffer:
 			batch.records, batch.isUrgent = append(batch.records, record), true

@@ -2,13 +2,11 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/knownbug"
 )
 
 // The builder's PUT hangs, while the replica that has offered the record still reaches the bucket.
@@ -29,10 +27,6 @@ func TestRecordsOfAStalledRoundAreFlushed(t *testing.T) {
 		return apply()
 	}
 	s.require("a builder has started its upload", s.runUntil(10*time.Second, func() bool { return stalledHost >= 0 }))
-	knownbug.Expect(t, "A stalled upload delays the flushes of a large tenant", func() error {
-		if !s.runUntil(90*time.Second, func() bool { return s.entries[0].isUploaded || s.entries[0].isCommitted }) {
-			return fmt.Errorf("the entry is not in the bucket 90 s after host %d stalled; the offering replica is on host %d", stalledHost, s.a)
-		}
-		return nil
-	})
+	s.require("the entry is in the bucket within the flush interval",
+		s.runUntil(s.policy.FlushAge-time.Second, func() bool { return s.entries[0].isUploaded || s.entries[0].isCommitted }))
 }
