@@ -19,6 +19,9 @@ const (
 	forwardingTimeoutPerItem = 2 * time.Millisecond
 )
 
+// tokenConfirmationTimeout bounds the delay of a new token while a partition has no quorum.
+const tokenConfirmationTimeout = 3 * time.Second
+
 // ErrNotForwarded is the result of CommitterConfig.Forward if this node should commit the change itself.
 var ErrNotForwarded = errors.New("the change was not sent to another node")
 
@@ -121,10 +124,16 @@ func (c *Committer) commitChange(ctx context.Context, committed *change) error {
 	return c.otherChanges.commitChange(ctx, committed)
 }
 
-// confirmChange does nothing for new tokens, since Store.VerifyToken looks for an unknown one in the bucket.
+// confirmChange does not fail for new tokens: the caller would lose the credentials of stored ones, and only a node without the
+// bucket needs their confirmation, since Store.VerifyToken looks for an unknown token there.
 func (c *Committer) confirmChange(ctx context.Context, committed *change) error {
-	if len(committed.Overrides) == 0 {
-		return nil
+	if len(committed.Overrides) > 0 {
+		return c.config.ConfirmChanges(ctx)
 	}
-	return c.config.ConfirmChanges(ctx)
+	if len(committed.Tokens) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, tokenConfirmationTimeout)
+		defer cancel()
+		_ = c.config.ConfirmChanges(ctx)
+	}
+	return nil
 }

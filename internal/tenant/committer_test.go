@@ -99,6 +99,19 @@ func TestChangeOfOverridesFailsWithoutItsConfirmation(t *testing.T) {
 	}
 }
 
+func TestNewTokenIsReturnedWithoutItsConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committer, _ := newTestCommitter(t, buckettest.NewMemory())
+		committer.config.ConfirmChanges = func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		_, err := committer.CreateTokens(t.Context(), []TokenRequest{{Tenant: "acme", Scopes: []Scope{ScopeRead}}})
+		requireNoError(t, err)
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestOnlyANewTenantWithoutDataGetsAShortRetentionUnconfirmed(t *testing.T) {
 	committer, store := newTestCommitter(t, buckettest.NewMemory())
 	setRetention := func(id ID, retention Duration) error {

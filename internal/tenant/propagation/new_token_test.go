@@ -2,11 +2,9 @@ package propagation
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/tenant"
 )
 
@@ -22,14 +20,11 @@ func TestNewTokenIsKnownToNodesWithoutTheBucket(t *testing.T) {
 		})
 		_, err := committer.CreateTokens(t.Context(), []tenant.TokenRequest{{Tenant: "acme", Scopes: []tenant.Scope{tenant.ScopeRead}}})
 		requireNoError(t, err)
-		knownbug.Expect(t, "A new token gets 503 from a node without the bucket", func() error {
-			for _, p := range others {
-				requireNoError(t, p.serveRequest())
-				if actual, expected := p.settings.GetVersion(), creator.settings.GetVersion(); actual < expected {
-					return fmt.Errorf("%s serves a request with version %d, but the token is in version %d", p.peer.ID, actual, expected)
-				}
+		for _, p := range others {
+			requireNoError(t, p.serveRequest())
+			if actual, expected := p.settings.GetVersion(), creator.settings.GetVersion(); actual < expected {
+				t.Errorf("%s serves a request with version %d, but the token is in version %d", p.peer.ID, actual, expected)
 			}
-			return nil
-		})
+		}
 	})
 }
