@@ -2,10 +2,7 @@ package test
 
 import (
 	"context"
-	"fmt"
-	"net/http"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,7 +25,7 @@ func startClusterWithProxiedNode(t *testing.T) (cluster testCluster, isFailing *
 	return cluster, isFailing
 }
 
-func TestNodeWithoutTheBucketServesOrIsUnreadyAfterARingChange(t *testing.T) {
+func TestNodeWithoutTheBucketAcceptsPushesAfterARingChange(t *testing.T) {
 	cluster, isFailing := startClusterWithProxiedNode(t)
 	isFailing.Store(true)
 	cluster.addNodes(t, 1)
@@ -39,19 +36,7 @@ func TestNodeWithoutTheBucketServesOrIsUnreadyAfterARingChange(t *testing.T) {
 		})
 	})
 	client := cluster.getClient(t, 3, "acme")
-	knownbug.Expect(t, "A node without the bucket stays ready and fails after a ring change", func() error {
-		const attemptCount = 2 // Each failed attempt waits 5 s for the ring.
-		var pushed response
-		for range attemptCount {
-			pushed = client.sendJSONPush(encodeJSONPush(newStream(labels{"app": "a"}, time.Now(), "line")))
-			// A busy machine can make the node unready for another reason.
-			readiness := client.send(http.MethodGet, "/ready", nil)
-			if pushed.statusCode == http.StatusNoContent || readiness.statusCode != http.StatusOK && strings.Contains(string(readiness.body), "ring") {
-				return nil
-			}
-		}
-		return fmt.Errorf("a push through the ready node got status %d: %s", pushed.statusCode, pushed.body)
-	})
+	client.push(newStream(labels{"app": "a"}, time.Now(), "line"))
 }
 
 func TestNodeRestartsWithoutTheBucket(t *testing.T) {

@@ -9,6 +9,7 @@ var (
 	MethodRingReport    = Method{ID: 101, Class: ClassControl} // reportRequest, versionMessage
 	MethodNodeHealth    = Method{ID: 102, Class: ClassControl} // none, NodeHealth
 	MethodIsBlockedPeer = Method{ID: 103, Class: ClassControl} // model.NodeID, the result of Config.IsBlockedPeer
+	MethodCopyRing      = Method{ID: 104, Class: ClassBulk}    // versionMessage, ring.Transfer
 )
 
 // Methods of quorum and write/ingester.

@@ -12,6 +12,7 @@
 //     its ring version and the status of each replica.
 //   - Report (101): a node sends itself and its ring version. The reply has the controller's ring version.
 //   - Health (102): any node asks another for its readiness, CPU load and memory.
+//   - Copy ring (104): a node whose read of the bucket fails or is slow sends its ring version. The reply has a newer ring.
 //
 // A node reports while the ring lacks its generation or lists it as down, and while a partition peer has been silent
 // for 3 s. The controller polls all nodes after a report, during a change and while a node is unreachable. Otherwise it

@@ -64,7 +64,7 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Service is a node's ring.Provider. While the bucket is unreachable, it keeps providing the last ring.
+// Service is a node's ring.Provider. While the bucket is unreachable, it provides the last ring, or a newer one of a peer.
 type Service struct {
 	config   Config
 	provider *ring.StaticProvider
@@ -125,6 +125,7 @@ func New(config Config) *Service {
 func (s *Service) RegisterMethods(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodRingPoll, s.handlePoll)
 	transport.HandleTyped(server, transport.MethodRingReport, s.handleReport)
+	transport.HandleTyped(server, transport.MethodCopyRing, s.handleCopyRing)
 	transport.HandleTyped(server, transport.MethodNodeHealth, func(context.Context, struct{}) (NodeHealth, error) {
 		return s.config.MeasureHealth(), nil
 	})
@@ -307,7 +308,7 @@ func (s *Service) runRefresher(ctx context.Context) {
 		if version <= s.getVersion() {
 			continue
 		}
-		if err := s.Refresh(ctx); err != nil {
+		if err := s.loadVersion(ctx, version); err != nil {
 			s.logFailure(ctx, "cannot refresh the ring", err)
 			s.Observe(version)
 		}

@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 	"ringlog/internal/wait/waittest"
 )
@@ -45,6 +46,9 @@ type testNode struct {
 	closeServer func()
 	// isBucketCut makes the node's writes fail, so that stop cannot release the lease.
 	isBucketCut atomic.Bool
+	// beforeRead, unless it is nil, can fail or delay the node's reads of the bucket.
+	beforeRead atomic.Pointer[func(context.Context) error]
+	versions   *version.Gate
 	// hasFault makes the node refuse polls, as during a one-way block.
 	hasFault atomic.Bool
 	// blockedPeer, unless it is nil, calls the node and accepts no connection.
@@ -53,11 +57,20 @@ type testNode struct {
 
 type nodeBucket struct {
 	bucket.Bucket
-	isCut *atomic.Bool
+	node *testNode
+}
+
+func (b nodeBucket) Get(ctx context.Context, key string, known bucket.ETag) ([]byte, bucket.ETag, error) {
+	if beforeRead := b.node.beforeRead.Load(); beforeRead != nil {
+		if err := (*beforeRead)(ctx); err != nil {
+			return nil, "", err
+		}
+	}
+	return b.Bucket.Get(ctx, key, known)
 }
 
 func (b nodeBucket) PutIf(ctx context.Context, key string, data []byte, expected bucket.ETag) (bucket.ETag, error) {
-	if b.isCut.Load() {
+	if b.node.isBucketCut.Load() {
 		return "", errors.New("injected write failure")
 	}
 	return b.Bucket.PutIf(ctx, key, data, expected)
@@ -89,8 +102,9 @@ func (c *testCluster) startNode(index int) *testNode {
 		c.t.Fatal(err)
 	}
 	n.node.Generation = registration.Generation
+	n.versions = version.NewGate(n.node.Versions)
 	n.Service = membership.New(membership.Config{
-		Bucket: nodeBucket{c.servedBucket, &n.isBucketCut}, Node: n.node, Client: client,
+		Bucket: nodeBucket{c.servedBucket, n}, Node: n.node, Client: client, Versions: n.versions,
 		GetStatuses: n.getStatuses, CheckFault: n.checkFault, Controller: c.config,
 		IsBlockedPeer: func(id model.NodeID) bool { peer := n.blockedPeer.Load(); return peer != nil && *peer == id },
 		Publish:       func(context.Context, controller.Publication) (int64, error) { return 0, nil },
