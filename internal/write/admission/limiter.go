@@ -233,12 +233,28 @@ func (l *Limiter) BeginRenewal() (report Report) {
 // ServeRenewal, on the coordinator, applies the report of another distributor.
 func (l *Limiter) ServeRenewal(report Report) State {
 	l.consumeTokens(report)
-	if report.SourceID != 0 && report.SourceID != l.id {
-		// A deficit may be that of a push that failed with the former coordinator, which nobody refunds.
-		l.tokens = min(l.tokens, max(report.Tokens, 0))
-	}
+	l.limitTokens(report)
 	l.remoteRate += float64(max(report.AdmittedBytes, 0)) / RateTimeConstant.Seconds()
 	return l.GetState()
+}
+
+// limitTokens lowers the tokens to those of report, if they are from another copy. It reports whether it has.
+func (l *Limiter) limitTokens(report Report) (isLowered bool) {
+	// A deficit may be that of a push that failed with the former coordinator, which nobody refunds.
+	tokens := max(report.Tokens, 0)
+	if isLowered = report.SourceID != 0 && report.SourceID != l.id && tokens < l.tokens; isLowered {
+		l.tokens = tokens
+	}
+	return isLowered
+}
+
+// ApplyForwardedReport applies the GetEmptyReport of a node that has forwarded a push, and will adopt this copy. The next
+// renewal passes it on, since the coordinator may have a full copy too. It applies only once, because a report can include
+// bytes that this copy has yet to hear of, and would then count twice.
+func (l *Limiter) ApplyForwardedReport(report Report) {
+	if !l.isOverLimit && report.SourceID != l.sourceID && l.limitTokens(report) {
+		l.isOverLimit, l.sourceID = true, report.SourceID
+	}
 }
 
 // AdoptState adopts the state of a node that knows more of the tenant's traffic, and takes a new lease as one of distributorCount distributors.

@@ -1,11 +1,9 @@
 package distributor
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/write/admission"
 )
 
@@ -13,6 +11,7 @@ import (
 func TestForwardedPushDoesNotRefillTheAllowanceOfARefusedTenant(t *testing.T) {
 	const formerCopyID, remainingTokens, pushBytes, pushCount = 1, 100_000, 10_000, 100
 	c := startCluster(t, 12)
+	c.setClusterVersion(forwardedReportFeature.Version)
 	c.limits.BaselineBytesPerSecond = 1
 	sender := c.getNonMember()
 	sender.forwardHedgeDelay = time.Hour
@@ -22,14 +21,12 @@ func TestForwardedPushDoesNotRefillTheAllowanceOfARefusedTenant(t *testing.T) {
 		limiter.BeginRenewal()
 		limiter.AdoptState(admission.State{CopyID: formerCopyID, Tokens: remainingTokens}, 1)
 	})
-	knownbug.Expect(t, "A crash in a large zone refills an allowance", func() error {
-		for range pushCount {
-			_, err := sender.Push(t.Context(), newRequest(encodeBody(generateLines(1, pushBytes), "web")))
-			if isRateLimited(err) {
-				return nil
-			}
-			checkNoError(t, err)
+	for range pushCount {
+		_, err := sender.Push(t.Context(), newRequest(encodeBody(generateLines(1, pushBytes), "web")))
+		if isRateLimited(err) {
+			return
 		}
-		return fmt.Errorf("%d bytes were accepted with %d tokens", pushCount*pushBytes, remainingTokens)
-	})
+		checkNoError(t, err)
+	}
+	t.Errorf("%d bytes were accepted with %d tokens", pushCount*pushBytes, remainingTokens)
 }

@@ -76,7 +76,7 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
 		SettingsVersion: j.settingsVersion, Batching: j.batching, Mapping: j.request.Mapping,
-		UsesCurrentIdentity: !j.request.UsesEarlierIdentity, FirstArrival: j.firstArrival,
+		UsesCurrentIdentity: !j.request.UsesEarlierIdentity, FirstArrival: j.firstArrival, Report: d.getForwardedReport(j.state),
 	})
 	var payload []byte
 	if err == nil {
@@ -110,6 +110,18 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 	return response
 }
 
+// getForwardedReport keeps a distributor that has had no traffic of a refused tenant from returning a full allowance.
+func (d *Distributor) getForwardedReport(state *tenantState) (report *admission.Report) {
+	if d.config.Rings.Current().GetClusterVersion() >= forwardedReportFeature.Version {
+		d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) {
+			if current := limiter.GetEmptyReport(); current.SourceID != 0 {
+				report = new(current)
+			}
+		})
+	}
+	return report
+}
+
 func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte, error) {
 	header, body, err := decodeForward(message)
 	if err != nil {
@@ -126,6 +138,9 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body, Mapping: header.Mapping,
 		UsesEarlierIdentity: !header.UsesCurrentIdentity,
 	}, batching: header.Batching, settingsVersion: header.SettingsVersion, firstArrival: header.FirstArrival}
+	if header.Report != nil {
+		d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { limiter.ApplyForwardedReport(*header.Report) })
+	}
 	var rejection push.Rejection
 	if _, err = d.checkRate(j); err == nil {
 		rejection, err = d.process(ctx, j)

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/write/admission"
 )
 
@@ -27,7 +28,11 @@ type forwardHeader struct {
 	// UsesCurrentIdentity is the negation of push.Request.UsesEarlierIdentity. FirstArrival and forwardResponse.UntimedHash require it.
 	UsesCurrentIdentity bool  `cbor:"10,keyasint,omitempty" since:"2"`
 	FirstArrival        int64 `cbor:"11,keyasint,omitempty" since:"2"`
+	// Report is the sender's admission.Limiter.GetEmptyReport, unless that is zero. It requires forwardedReportFeature.
+	Report *admission.Report `cbor:"12,keyasint,omitempty" since:"2"`
 }
+
+var forwardedReportFeature = version.Feature{Name: "the used allowance in a forwarded push", Version: 2}
 
 // forwardResponse carries errors itself, which separates them from the transport's.
 type forwardResponse struct {
