@@ -200,13 +200,18 @@ func (r *Registry) CompleteCopy(ctx context.Context) error {
 	return r.commitRepair(ctx, t, stored.ETag, max(version, stored.Version))
 }
 
-// SuspendUnrecordedRetentions suspends the retention in a copy of a bucket until ApplyRetentions, unless the copy records the
-// files of all nodes of the original. The nodes of the copy may have other files. It reports whether the retention is suspended.
+// SuspendUnrecordedRetentions records an unlimited retention in a copy of a bucket, unless the copy records the files of all nodes of
+// the original. The nodes of the copy may have other files, which cannot shorten that before ApplyRetentions. The overrides apply as they
+// do in the original. It reports whether the files do not apply.
 func (r *Registry) SuspendUnrecordedRetentions(ctx context.Context) (isSuspended bool, err error) {
+	unlimited := retentionTable{defaultTenantKey: unlimitedRetention}
 	err = r.update(ctx, func(t *transaction) error {
-		if isSuspended = len(t.getRecordedRetentions()) == 0 || t.root.Value.Suspension != ""; isSuspended {
-			t.root.Value.Suspension = suspendedByRepair
+		suspension := t.root.Value.Suspension
+		if suspension == suspendedByUpgrade || suspension == "" && len(t.getRecordedRetentions()) == 0 {
+			edited := t.editPage(retentionPageIndex)
+			edited.Retentions, edited.ProposedRetentions, t.root.Value.Suspension = unlimited, nil, ""
 		}
+		isSuspended = suspension != "" || maps.Equal(t.getRecordedRetentions(), unlimited)
 		return nil
 	})
 	return isSuspended, err

@@ -1,30 +1,30 @@
 package tenant
 
 import (
-	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/knownbug"
 )
 
 func TestCopyDuringAnUpgradeKeepsItsRetentionOverrides(t *testing.T) {
-	const expected = Duration(365 * 24 * time.Hour)
-	store := newTestStore(t, buckettest.NewMemory(), "")
-	requireNoError(t, store.Start(t.Context(), AuthToken))
-	requireNoError(t, setOverrides(t, store.Registry, "acme", Overrides{Retention: expected}))
-	requireNoError(t, store.update(t.Context(), func(t *transaction) error {
-		t.root.Value.Suspension = suspendedByUpgrade
-		return nil
-	}))
-	checkEqual(t, expected, store.content.Load().getRetention("acme"))
-	_, err := store.SuspendUnrecordedRetentions(t.Context())
-	requireNoError(t, err)
-	knownbug.Expect(t, "A backup during the first upgrade restores expired lines", func() error {
-		if actual := store.content.Load().getRetention("acme"); actual != expected {
-			return fmt.Errorf("the retention of the copy is %s, expected %s", actual, expected)
-		}
-		return nil
+	synctest.Test(t, func(t *testing.T) {
+		objects := buckettest.NewMemory()
+		requireNoError(t, objects.Put(t.Context(), ringKey, nil))
+		original := newTestStore(t, objects, "")
+		requireNoError(t, original.Start(t.Context(), AuthToken))
+		requireNoError(t, setAcmeRetention(original, 365*24*time.Hour))
+		expected := map[string]string{"acme": "1y", "other": "200y"}
+		checkRetentions(t, expected, original)
+
+		isSuspended, err := NewRegistry(objects).SuspendUnrecordedRetentions(t.Context())
+		requireNoError(t, err)
+		checkEqual(t, true, isSuspended)
+		restored := startStore(t, objects, "")
+		time.Sleep(time.Minute)
+		checkRetentions(t, expected, restored)
+		requireNoError(t, restored.ApplyRetentions(t.Context(), true))
+		checkRetentions(t, map[string]string{"acme": "1y", "other": "30d"}, restored)
 	})
 }

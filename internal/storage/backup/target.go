@@ -177,7 +177,7 @@ func finishTarget(ctx context.Context, store bucket.Bucket, clusterID string, cl
 func suspendUnrecordedRetentions(ctx context.Context, store bucket.Bucket, reporter *Reporter) error {
 	isSuspended, err := tenant.NewRegistry(store).SuspendUnrecordedRetentions(ctx)
 	if err == nil && isSuspended {
-		reporter.Printf("The copy does not record the original's retentions, so no line expires. Start the nodes with the " +
+		reporter.Printf("The copy does not record the original's retentions, so those of the files expire no line. Start the nodes with the " +
 			"original's --config, and then run 'ringlog admin tenant apply-retention'.")
 	}
 	return err

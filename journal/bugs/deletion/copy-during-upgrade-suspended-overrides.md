@@ -1,0 +1,12 @@
+# A backup during the first upgrade restored expired lines
+
+**Found by** an independent tester (a model). A backup from before all nodes had left the first release was restored, and lines that a tenant's
+override had hidden were visible again.
+
+**Cause.** Such a copy lacks the retentions of the nodes' files. The restore used the suspension of a repair for that, which also covers the overrides.
+
+**Fix.** The restore records an unlimited retention instead, which only `apply-retention` shortens. Overrides apply as in the original.
+
+**Cost.** None.
+
+**Test.** `TestCopyDuringAnUpgradeKeepsItsRetentionOverrides`.
