@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/audit"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 )
 
@@ -28,6 +29,9 @@ func (s *server) registerDeletionRoutes() {
 	handle(http.MethodDelete, s.withTenantBaseVersion(s.serveDeleteCancellation))
 	s.registerLifecycleRoutes()
 }
+
+// baseVersionParameter is admin.BaseVersionHeader as a parameter of a delete request, which a redirect can set.
+const baseVersionParameter = "settings_version"
 
 // minNanosecondsDigits is the length of Unix nanoseconds since 1973.
 const minNanosecondsDigits = 18
@@ -55,7 +59,7 @@ func (p *parameters) requireSingleValues(knownNames ...string) {
 
 // getDeletion reads the parameters query, start and end. Both times are inclusive.
 func (p *parameters) getDeletion() model.Deletion {
-	p.requireSingleValues("query", "start", "end", "max_interval")
+	p.requireSingleValues("query", "start", "end", "max_interval", baseVersionParameter)
 	query := p.getQuery()
 	if p.values.Get("start") == "" {
 		p.fail("the parameter start is required")
@@ -86,13 +90,30 @@ func (s *server) withTenantBaseVersion(serve tenantHandler) tenantHandler {
 	}
 }
 
+// redirectWithBaseVersion distinguishes a new request from a delayed attempt of the canceled one, which has the same bytes: only a
+// client that still waits follows the redirect. The location has no path, since a gateway may have removed a prefix.
+func redirectWithBaseVersion(writer http.ResponseWriter, request *http.Request, version uint64) error {
+	query := request.URL.Query()
+	query.Set(baseVersionParameter, strconv.FormatUint(version, 10))
+	writer.Header().Set("Location", "?"+query.Encode())
+	return status.Errorf(status.TemporaryRedirect, "nothing was deleted: the request equals a canceled one, and may be a delayed attempt of that; "+
+		"follow the redirect (curl -L), or repeat the request with the parameter %s=%d", baseVersionParameter, version)
+}
+
 func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
 	parameters := s.parseParameters(writer, request)
 	deletion := parameters.getDeletion()
+	baseVersion := getParameter(parameters, baseVersionParameter, 0, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
 	if parameters.err != nil {
 		return parameters.err
 	}
-	id, err := s.Tenants.AddDeleteRequest(request.Context(), tenantID, deletion, time.Unix(0, parameters.now))
+	ctx, now := request.Context(), time.Unix(0, parameters.now)
+	if parameters.values.Has(baseVersionParameter) {
+		ctx = tenant.WithBaseVersion(ctx, baseVersion)
+	} else if request.Header.Get(admin.BaseVersionHeader) == "" && s.Tenants.RepeatsCanceledRequest(tenantID, deletion, now) {
+		return redirectWithBaseVersion(writer, request, s.Tenants.GetVersion())
+	}
+	id, err := s.Tenants.AddDeleteRequest(ctx, tenantID, deletion, now)
 	if err != nil {
 		return err
 	}

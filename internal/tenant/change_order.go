@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"ringlog/internal/status"
 )
@@ -17,7 +18,8 @@ import (
 // commit's version for the settings that it names, even if it alters none. It is refused if it would alter one whose recorded version
 // exceeds its base version. No clock is involved, and no action of a node that may have crashed.
 
-// maxRecordedChanges bounds changeHistory.Versions. Forgetting a change can only cause a refusal.
+// maxRecordedChanges bounds the keys of changeHistory.Versions with canceledSettingPrefix, and separately the others. Forgetting one
+// of the others can only cause a refusal.
 const maxRecordedChanges = 128
 
 // The names of a tenant's settings that are not keys of Overrides.
@@ -26,6 +28,8 @@ const (
 	cancellationSetting = "delete_request_cancellation"
 	// repetitionSettingPrefix precedes the ID of a delete request.
 	repetitionSettingPrefix = "delete_request_repetition_"
+	// canceledSettingPrefix precedes a hash of the parameters of a canceled delete request.
+	canceledSettingPrefix = "delete_request_canceled_"
 )
 
 type baseVersionKey struct{}
@@ -56,10 +60,25 @@ type changeHistory struct {
 func (h changeHistory) IsZero() bool { return len(h.Versions) == 0 && h.MaxEvictedVersion == 0 }
 
 func (h *changeHistory) evictOldestChanges() {
-	if excessCount := len(h.Versions) - maxRecordedChanges; excessCount > 0 {
-		h.MaxEvictedVersion = slices.Sorted(maps.Values(h.Versions))[excessCount-1]
-		maps.DeleteFunc(h.Versions, func(_ string, version uint64) bool { return version <= h.MaxEvictedVersion })
+	isCanceledRequest := func(key string) bool { return strings.Contains(key, "/"+canceledSettingPrefix) }
+	h.evictSelectedChanges(isCanceledRequest)
+	h.MaxEvictedVersion = max(h.MaxEvictedVersion, h.evictSelectedChanges(func(key string) bool { return !isCanceledRequest(key) }))
+}
+
+// evictSelectedChanges keeps at most maxRecordedChanges keys that satisfy isSelected. It returns the highest evicted version, or 0.
+func (h *changeHistory) evictSelectedChanges(isSelected func(key string) bool) (maxEvictedVersion uint64) {
+	var versions []uint64
+	for key, version := range h.Versions {
+		if isSelected(key) {
+			versions = append(versions, version)
+		}
 	}
+	if excessCount := len(versions) - maxRecordedChanges; excessCount > 0 {
+		slices.Sort(versions)
+		maxEvictedVersion = versions[excessCount-1]
+		maps.DeleteFunc(h.Versions, func(key string, version uint64) bool { return version <= maxEvictedVersion && isSelected(key) })
+	}
+	return maxEvictedVersion
 }
 
 func checkBaseVersion(baseVersion, changeVersion uint64, setting string) error {

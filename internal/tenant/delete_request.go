@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
@@ -112,6 +115,24 @@ func (r DeleteRequest) isRepeatedBy(later DeleteRequest) bool {
 	return r.End == later.End || r.isOpenEnded() && later.isOpenEnded() && !r.isFinal(later.Created) && later.Created.Sub(r.Created) <= cancelPeriod
 }
 
+// listCanceledSettings returns the names under which the changeHistory records the cancellation of r. Each request that
+// satisfies isRepeatedBy has one of them.
+func (r DeleteRequest) listCanceledSettings() []string {
+	formatName := func(end any) string {
+		return fmt.Sprintf("%s%016x", canceledSettingPrefix, xxh3.HashString(fmt.Sprintf("%d %v %s", r.Start, end, r.Query)))
+	}
+	if r.isOpenEnded() {
+		return []string{formatName(r.End), formatName("open")}
+	}
+	return []string{formatName(r.End)}
+}
+
+// RepeatsCanceledRequest reports whether, as last read, a request for deletion at now has the parameters of one that tenant has canceled.
+func (r *Registry) RepeatsCanceledRequest(tenant string, deletion model.Deletion, now time.Time) bool {
+	content := r.content.Load()
+	return slices.ContainsFunc(newDeleteRequest(deletion, now, 0).listCanceledSettings(), func(name string) bool { return content.hasRecordedChange(tenant, name) })
+}
+
 // AddDeleteRequest stores deletion, which must compile, and returns the ID of its request. If it repeats a request, it returns
 // the ID of that, and extends its range to the end of deletion.
 func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion model.Deletion, now time.Time) (id string, err error) {
@@ -196,7 +217,7 @@ func (r *Registry) CancelDeleteRequest(ctx context.Context, tenant, id string, n
 			return err
 		}
 		mayHaveApplied = true
-		t.recordChange(tenant, cancellationSetting)
+		t.recordChange(tenant, append(requests[index].listCanceledSettings(), cancellationSetting)...)
 		t.setLifecycle(tenant, Lifecycle{current.State, slices.Delete(slices.Clone(requests), index, index+1)})
 		return nil
 	})

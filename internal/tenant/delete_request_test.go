@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -45,4 +46,23 @@ func TestRepetitionsDelayTheRemovalByAtMostOneCancelPeriod(t *testing.T) {
 	requireNoError(t, store.FinishErasure(t.Context(), started))
 	requireNoError(t, store.RemoveExpiredRequests(t.Context(), "acme", requestTime.AddDate(0, 0, 32)))
 	checkEqual(t, id, store.GetLifecycle("acme").DeleteRequests[0].ID)
+}
+
+func TestCanceledRequestIsRecognizedAfterTheEvictionOfOtherChanges(t *testing.T) {
+	store := newTestStore(t, buckettest.NewMemory(), "")
+	requireNoError(t, store.CancelDeleteRequest(t.Context(), "acme", addOpenEndedRequest(t, store, 0), requestTime, false))
+	requireNoError(t, store.update(t.Context(), func(t *transaction) error {
+		for index := range maxRecordedChanges + 1 {
+			t.recordChange("acme", strconv.Itoa(index))
+		}
+		return nil
+	}))
+	now := requestTime.Add(time.Hour)
+	isRepetition := func(tenant, query string, start int64, end time.Time) bool {
+		return store.RepeatsCanceledRequest(tenant, model.Deletion{Query: query, TimeRange: model.TimeRange{Min: start, Max: end.UnixNano()}}, now)
+	}
+	checkEqual(t, []bool{true, true, false, false, false, false}, []bool{
+		isRepetition("acme", `{a="1"}`, 0, now), isRepetition("acme", `{a="1"}`, 0, requestTime), isRepetition("acme", `{a="1"}`, 0, now.Add(-time.Minute)),
+		isRepetition("acme", `{a="1"}`, 1, now), isRepetition("acme", `{a="2"}`, 0, now), isRepetition("other", `{a="1"}`, 0, now),
+	})
 }
