@@ -16,7 +16,8 @@ var (
 	manifestFormat = envelope.Format{Magic: "RLC", Version: 2}
 	// pageFormat wraps the CBOR value of a page, and then its stored Rollup if it has one.
 	pageFormat = envelope.Format{Magic: "RLC", Version: 3}
-	// rootFormat wraps a root.
+	// rootFormat wraps a root without RemovalEnd, and rootFormat5 any other.
+	rootFormat5 = envelope.Format{Magic: "RLC", Version: 5}
 	rootFormat  = envelope.Format{Magic: "RLC", Version: 4}
 	rootFormat3 = envelope.Format{Magic: "RLC", Version: 3}
 )
@@ -48,7 +49,24 @@ type rootVersion3 struct {
 	Expiries                                   [][2]int64
 }
 
+type rootVersion5 struct {
+	_          struct{} `cbor:",toarray"`
+	Root       root
+	RemovalEnd int64
+}
+
+func encodeRoot(value root, version uint64) ([]byte, error) {
+	if value.RemovalEnd == 0 {
+		return document.NewCBORCodec[root](rootFormat).Encode(value, version)
+	}
+	return document.NewCBORCodec[rootVersion5](rootFormat5).Encode(rootVersion5{Root: value, RemovalEnd: value.RemovalEnd}, version)
+}
+
 func decodeRoot(data []byte) (root, uint64, error) {
+	if stored, version, err := document.NewCBORCodec[rootVersion5](rootFormat5).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
+		stored.Root.RemovalEnd = stored.RemovalEnd
+		return stored.Root, version, err
+	}
 	value, version, err := decodeEarlierRoot(data)
 	if errors.Is(err, envelope.ErrUnsupportedVersion) {
 		return document.NewCBORCodec[root](rootFormat).Decode(data)
@@ -76,7 +94,7 @@ func decodeEarlierRoot(data []byte) (root, uint64, error) {
 }
 
 var (
-	rootCodec   = document.Codec[root]{Encode: document.NewCBORCodec[root](rootFormat).Encode, Decode: decodeRoot}
+	rootCodec   = document.Codec[root]{Encode: encodeRoot, Decode: decodeRoot}
 	ledgerCodec = document.NewCBORCodec[model.IDSet](documentFormat)
 )
 

@@ -1,9 +1,18 @@
 package catalog
 
-import "math"
+import (
+	"context"
+	"math"
 
-// IngestionCounter is the running sum of the raw bytes that a tenant has published. It changes in the same conditional PUT
-// as the objects, so no failure makes the two disagree. The removal of a duplicate lowers it; expiry and deletion do not.
+	"ringlog/internal/model"
+	"ringlog/internal/version"
+)
+
+// RemovalEndFeature is format 5 of the root, which a Change with RemovedRange writes.
+var RemovalEndFeature = version.Feature{Name: "the end of the removed timestamps in a manifest", Version: 2}
+
+// IngestionCounter is the size of the distinct entries that a tenant has published, plus that of the duplicates that its manifest
+// lists. It changes in the same conditional PUT as the objects, so no failure makes the two disagree.
 type IngestionCounter struct {
 	_        struct{} `cbor:",toarray"`
 	RawBytes int64
@@ -11,23 +20,59 @@ type IngestionCounter struct {
 	ResetVersion uint64
 }
 
+// CreditFunc returns the bytes that the IngestionCounter must omit if change applies to current: the duplicates among the entries
+// that change removes or, if it removes no object, the added entries that current may have had and lost.
+type CreditFunc func(ctx context.Context, current *Manifest, change Change) (creditBytes int64, _ error)
+
 // GetIngestionCounter returns the counter as of m.
 func (m *Manifest) GetIngestionCounter() IngestionCounter { return m.snapshot.Value.Ingestion }
 
-// getIngestedBytes returns the effect of c on an IngestionCounter. If c drops both duplicates and other entries, each
-// duplicate counts with the mean size of all dropped entries.
-func (c *Change) getIngestedBytes() int64 {
-	var rawBytes, entryCount int64
-	for index := range c.Add {
-		rawBytes += c.Add[index].Section.RawBytes
-		entryCount += c.Add[index].Section.EntryCount
+// ListRemovals describes the entries that have left the manifest. Each is selected by expired, or has a timestamp in removed and is
+// selected by a deletion or a retention in the tenant's settings. expired alone would miss some: a paused pass can lower its cutoff.
+func (m *Manifest) ListRemovals() (expired model.Deletions, removed model.TimeRange) {
+	const nanosecondsPerMicrosecond = 1000
+	removed = model.EmptyTimeRange
+	if end := m.snapshot.Value.RemovalEnd; end > 0 {
+		removed = model.TimeRange{Min: math.MinInt64, Max: end - 1}
 	}
-	if len(c.Remove) == 0 {
-		return rawBytes
+	for _, expiry := range m.snapshot.Value.Expiries {
+		if end, isUnknown := expiry.GetUnknownEnd(); isUnknown {
+			removed = removed.Union(model.TimeRange{Min: math.MinInt64, Max: min(end, math.MaxInt64/nanosecondsPerMicrosecond) * nanosecondsPerMicrosecond})
+		} else {
+			expired = append(expired, expiry.Deletion)
+		}
 	}
-	for index := range c.Remove {
-		rawBytes -= c.Remove[index].Section.RawBytes
-		entryCount -= c.Remove[index].Section.EntryCount
+	return expired, removed
+}
+
+// SumRawBytes returns the size of the entries of objects.
+func SumRawBytes(objects []Object) (rawBytes int64) {
+	for index := range objects {
+		rawBytes += objects[index].Section.RawBytes
 	}
-	return int64(math.Round(float64(rawBytes) * float64(c.DuplicateCount) / float64(max(-entryCount, 1))))
+	return rawBytes
+}
+
+// measureIngestedBytes returns the effect of c on the IngestionCounter of current.
+func (c *Change) measureIngestedBytes(ctx context.Context, current *Manifest) (rawBytes int64, err error) {
+	if len(c.Remove) == 0 || c.MeasureCredit == nil && c.DuplicateCount > 0 {
+		rawBytes = SumRawBytes(c.Add) - SumRawBytes(c.Remove)
+	}
+	if c.MeasureCredit == nil {
+		return rawBytes, nil
+	}
+	creditBytes, err := c.MeasureCredit(ctx, current, *c)
+	return rawBytes - creditBytes, err
+}
+
+// raiseRemovalEnd records the timestamps that change may remove.
+func (r *root) raiseRemovalEnd(change Change) {
+	if change.RemovedRange == nil {
+		return
+	}
+	for index := range change.Remove {
+		if removed := change.Remove[index].Section.TimeRange.Intersect(*change.RemovedRange); !removed.IsEmpty() {
+			r.RemovalEnd = max(r.RemovalEnd, min(removed.Max, math.MaxInt64-1)+1, 1)
+		}
+	}
 }

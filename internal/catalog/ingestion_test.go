@@ -1,23 +1,26 @@
 package catalog
 
 import (
+	"context"
 	"testing"
 
 	"ringlog/internal/model"
 )
 
-func TestIngestionFallsOnlyByRemovedDuplicates(t *testing.T) {
+func TestIngestionFallsOnlyByRemovedDuplicatesAndCredits(t *testing.T) {
 	newObjects := func(entryCount int64) []Object {
 		return []Object{{Section: model.Section{EntryCount: entryCount, RawBytes: 10 * entryCount}}}
 	}
+	measureCredit := func(context.Context, *Manifest, Change) (int64, error) { return 7, nil }
 	for expected, change := range map[int64]Change{
 		50:  {Add: newObjects(5)},
+		43:  {Add: newObjects(5), MeasureCredit: measureCredit},
 		0:   {Add: newObjects(1), Remove: newObjects(5)},
 		-50: {Remove: newObjects(5), DuplicateCount: 5},
-		-10: {Add: newObjects(2), Remove: newObjects(5), DuplicateCount: 1},
+		-7:  {Add: newObjects(2), Remove: newObjects(5), DuplicateCount: 1, MeasureCredit: measureCredit},
 	} {
-		if actual := change.getIngestedBytes(); actual != expected {
-			t.Errorf("expected %d bytes, actual %d for %+v", expected, actual, change)
+		if actual, err := change.measureIngestedBytes(t.Context(), nil); actual != expected || err != nil {
+			t.Errorf("expected %d bytes, actual %d and error %v for %+v", expected, actual, err, change)
 		}
 	}
 }

@@ -219,7 +219,7 @@ func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, obj
 			}
 		}
 		next := rebuilt
-		next.Expiries = manifest.snapshot.Value.Expiries
+		next.Expiries, next.RemovalEnd = manifest.snapshot.Value.Expiries, manifest.snapshot.Value.RemovalEnd
 		if next.Tree, err = r.editTree(ctx, rebuilt, added, removed); err != nil {
 			return err
 		}

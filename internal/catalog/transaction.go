@@ -125,6 +125,10 @@ type Change struct {
 	Remove []Object
 	// DuplicateCount is the number of entries of Remove that Add omits because another copy remains.
 	DuplicateCount int64
+	// MeasureCredit is called in each attempt. It may be nil if the change replaces objects and omits only duplicates.
+	MeasureCredit CreditFunc
+	// RemovedRange, if not nil, has the timestamps of the entries that the change expires or purges. It requires RemovalEndFeature.
+	RemovedRange *model.TimeRange
 	// Expired selects what had passed its retention at a confirmed time, if the change removes such entries.
 	Expired model.Deletions
 	// Sources names the records and the level-0 objects whose entries Add covers, with one element for each partition.
@@ -252,6 +256,11 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
 		return nil, nil, err
 	}
-	next.Ingestion.RawBytes += change.getIngestedBytes()
+	ingestedBytes, err := change.measureIngestedBytes(ctx, m)
+	if err != nil {
+		return nil, nil, err
+	}
+	next.Ingestion.RawBytes += ingestedBytes
+	next.raiseRemovalEnd(change)
 	return &next, editor.replacedPages, nil
 }

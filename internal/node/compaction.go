@@ -35,9 +35,21 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		ListNotices: s.listNotices, ReportNotices: s.collectNoticeReports, GetCachedRetention: s.tenants.GetCachedRetention,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
 		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention,
+		ReadIrrevocableDeletions: s.readIrrevocableDeletions, Versions: s.versions,
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
 		IsOwner:       s.isJobOwner, Cluster: s, Replicas: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
+}
+
+// readIrrevocableDeletions implements compactor.Config.ReadIrrevocableDeletions.
+func (s *services) readIrrevocableDeletions(ctx context.Context, tenant string) (model.Deletions, error) {
+	err := s.tenants.Refresh(ctx)
+	deletions := slices.DeleteFunc(slices.Clone(s.tenants.GetDeletions(tenant, s.clock.Now)), func(deletion model.Deletion) bool { return deletion.IsCancelable })
+	if retention := s.tenants.GetCachedRetention(tenant); retention > 0 {
+		expired := model.TimeRange{Min: model.AllTime.Min, Max: s.clock.Now().Add(-retention).UnixNano()}
+		deletions = append(deletions, model.Deletion{Query: model.AllStreamsQuery, TimeRange: expired})
+	}
+	return deletions, err
 }
 
 func (s *services) registerCompactorMethods(server *transport.Server) {

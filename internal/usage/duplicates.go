@@ -3,14 +3,10 @@ package usage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
-	"ringlog/internal/block"
 	"ringlog/internal/catalog"
-	"ringlog/internal/memory"
 	"ringlog/internal/model"
-	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 )
 
@@ -18,10 +14,6 @@ const (
 	// These limits bound the search for one tenant's duplicates. The objects beyond them are undecided.
 	maxDecodedBytes       = 1 << 30
 	defaultMaxObjectCount = 4096
-	// initialKeyBytes suffices for the stream keys of most tenants.
-	initialKeyBytes = 512 << 10
-	// probeBytes is the memory of a batch of entries and of one block of a checked object.
-	probeBytes = 2 << 20
 )
 
 // objectGroup holds objects whose time ranges overlap. Copies have one timestamp, so no two groups share an entry.
@@ -75,24 +67,10 @@ func (s *duplicateSearch) subtractGroupDuplicates(ctx context.Context, manifest 
 	if len(compared) == 0 {
 		return nil
 	}
-	return s.subtractDuplicates(ctx, compared, checked)
-}
-
-// subtractDuplicates subtracts the entries of inputs that counted or an earlier input has. If one merge cannot take all
-// inputs, each half is merged by itself, and the second is also probed against the first.
-func (s *duplicateSearch) subtractDuplicates(ctx context.Context, inputs []merge.Input, counted merge.Input) error {
-	counts, err := s.countDistinctEntries(ctx, inputs, counted)
-	if err == nil {
-		s.measurement.addEntries(inputs[0][0].Summary.TimeRange, counts.RawBytes-sumRawBytes(slices.Concat(inputs...)))
-	}
-	if !errors.Is(err, block.ErrMemoryLimit) || len(inputs) == 1 {
-		return err
-	}
-	first, second := inputs[:len(inputs)/2], inputs[len(inputs)/2:]
-	if err := s.subtractDuplicates(ctx, first, counted); err != nil {
-		return err
-	}
-	return s.subtractDuplicates(ctx, second, slices.Concat(counted, slices.Concat(first...)))
+	counter := merge.DistinctCounter{Store: s.Store, Scheduler: s.Scheduler, Memory: s.Memory, MemoryClass: s.memoryClass, SlotClass: s.slotClass}
+	distinctBytes, err := counter.CountBytes(ctx, compared, checked)
+	s.measurement.addEntries(compared[0][0].Summary.TimeRange, distinctBytes-sumRawBytes(slices.Concat(compared...)))
+	return err
 }
 
 func sumRawBytes(sections []merge.Section) (rawBytes int64) {
@@ -100,42 +78,4 @@ func sumRawBytes(sections []merge.Section) (rawBytes int64) {
 		rawBytes += section.Summary.RawBytes
 	}
 	return rawBytes
-}
-
-// countDistinctEntries counts the entries of inputs that counted lacks. It returns block.ErrMemoryLimit if their merge is too
-// large, as is any of a joined object with another input, since each of its blocks would be a source.
-func (m meter) countDistinctEntries(ctx context.Context, inputs []merge.Input, counted []merge.Section) (merge.Counts, error) {
-	maxKeyBytes := (m.Memory.GetMaxBytes(memory.Compaction) - estimateMemory(inputs, 0)) / 2
-	hasJoinedInput := slices.ContainsFunc(inputs, func(input merge.Input) bool { return input[0].IsJoined })
-	if len(inputs) > 1 && (maxKeyBytes < initialKeyBytes || hasJoinedInput) {
-		return merge.Counts{}, block.ErrMemoryLimit
-	}
-	counts, err := m.countWithinLimit(ctx, inputs, counted, initialKeyBytes)
-	if errors.Is(err, block.ErrMemoryLimit) && maxKeyBytes > initialKeyBytes {
-		return m.countWithinLimit(ctx, inputs, counted, maxKeyBytes)
-	}
-	return counts, err
-}
-
-func estimateMemory(inputs []merge.Input, maxKeyBytes int64) int64 {
-	size := merge.EstimateScanMemory(inputs) + 2*maxKeyBytes + probeBytes
-	if first := inputs[0][0]; first.IsJoined {
-		size += first.Summary.Length // A joined section is read at once.
-	}
-	return size
-}
-
-func (m meter) countWithinLimit(ctx context.Context, inputs []merge.Input, counted []merge.Section, maxKeyBytes int64) (merge.Counts, error) {
-	request := memory.Request{Class: m.memoryClass, Tenant: m.tenant, Bytes: estimateMemory(inputs, maxKeyBytes)}
-	reservation, err := m.Memory.Reserve(ctx, request)
-	if err != nil {
-		return merge.Counts{}, err
-	}
-	defer reservation.Release()
-	slot, err := m.Scheduler.Acquire(ctx, sched.Request{Class: m.slotClass, Tenant: m.tenant})
-	if err != nil {
-		return merge.Counts{}, err
-	}
-	defer slot.Release()
-	return merge.CountEntriesInSlot(ctx, slot, m.Store, inputs, maxKeyBytes, counted)
 }

@@ -22,7 +22,7 @@ var (
 	}
 )
 
-// entry is one log line, whose text is its index in history.entries.
+// entry is one log line, whose text starts with its index in history.entries.
 type entry struct {
 	index     int
 	tenant    string
@@ -71,6 +71,8 @@ type history struct {
 	lastResultCount int
 	// isDeleted is nil in a run without deletions.
 	isDeleted func(*entry) bool
+	// deletions holds those of startDeletions, by tenant.
+	deletions map[string]model.Deletions
 	// expiries is empty until the retention of expiringTenant is lengthened.
 	expiries block.Exclusions
 	// firstSparedTimestamp is where expiries ends because of stored entries, or math.MaxInt64.
@@ -118,6 +120,7 @@ func (w *world) newLaterCopy(e *entry) *entry {
 
 func (w *world) encodeEntry(e *entry, arrival int64) {
 	line := binary.LittleEndian.AppendUint32(nil, uint32(e.index))
+	line = append(line, make([]byte, w.getLineBytes(e.index)-len(line))...)
 	run := model.Run{Key: e.key, Entries: []model.Entry{{Timestamp: e.timestamp, Line: line, Arrival: arrival}}}
 	w.getExpiries(e.tenant).ExemptEntries(run)
 	e.payload = block.AppendRecord(nil, []model.Run{run})

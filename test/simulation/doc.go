@@ -24,7 +24,7 @@
 // checker_test.go knows only which entries were acknowledged, and when they expire. It requires that a successful query
 // returns each of them once, that two disks hold an entry until it is uploaded, and that the objects of the manifests
 // exist and, if they are checked, share no entry. recovery_test.go requires that the cluster works again after
-// the faults end.
+// the faults end. usage_test.go requires that no line is billed twice.
 //
 // # Adding to it
 //

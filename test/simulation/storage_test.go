@@ -3,8 +3,10 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
@@ -34,8 +36,12 @@ func (w *world) sleepInEnvironment(_ context.Context, duration time.Duration) er
 
 // newCatalog returns the catalog of one process.
 func (w *world) newCatalog(now func() time.Time, peers catalog.Peers) *catalog.Catalog {
+	var store bucket.Bucket = w.bucket
+	if w.checksUsage {
+		store = classifiedBucket{store}
+	}
 	return catalog.New(catalog.Config{
-		Bucket: w.bucket, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
+		Bucket: store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
 		Environment: &catalog.Environment{
 			Incarnation: w.drawIncarnation(), Random: w.random.Uint64, Now: now, Sleep: w.sleepInEnvironment,
 			Runner: parallel.Runner{IsSequential: true},
@@ -77,11 +83,11 @@ func (w *world) newReadSharer() catalog.ReadSharer {
 func (n *node) newStorage() *compactor.Compactor {
 	w := n.world
 	return compactor.New(compactor.Config{
-		Store: n.catalog.Store, NodeID: n.member.ID, IsOwner: func(string) bool { return true }, Logger: discardingLogger,
+		Store: n.catalog.Store, NodeID: n.member.ID, IsOwner: func(string) bool { return true }, Logger: slog.New(omissionCounter{w}),
 		CompactionInterval: w.compactionInterval, DeletionDelay: w.deletionDelay, ReadConfirmedTime: n.clock.ConfirmTime,
 		Cluster: storageCluster{n}, Replicas: storageCluster{n}, RoundInterval: w.roundInterval, RoundPartBytes: w.roundPartBytes,
-		PackedTenantBytes: packedTenantBytes,
-		ReadRetention:     func(_ context.Context, tenant string) (time.Duration, error) { return w.getRetention(tenant), nil },
+		PackedTenantBytes: packedTenantBytes, ReadIrrevocableDeletions: w.readIrrevocableDeletions, Versions: w.storageVersions,
+		ReadRetention: func(_ context.Context, tenant string) (time.Duration, error) { return w.getRetention(tenant), nil },
 	})
 }
 

@@ -49,6 +49,9 @@ type settings struct {
 	largeRecordRate float64
 	// hasReceipts gives each catalog its Peers. Without it, all queries take the path of those that are not recent.
 	hasReceipts bool
+	// checksUsage gives the lines very unequal sizes. storageVersions is nil without it.
+	checksUsage     bool
+	storageVersions *version.Gate
 }
 
 // world is one simulated cluster.

@@ -26,6 +26,7 @@ import (
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 	"ringlog/internal/storage/repair"
+	"ringlog/internal/version"
 )
 
 const (
@@ -54,6 +55,9 @@ type Config struct {
 	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
 	// GetCachedRetention is as in compact.Config.
 	GetCachedRetention func(tenant string) time.Duration
+	// ReadIrrevocableDeletions and Versions are as in merge.Config.
+	ReadIrrevocableDeletions func(ctx context.Context, tenant string) (model.Deletions, error)
+	Versions                 *version.Gate
 	// GetShortestRetention is as in publish.Config.
 	GetShortestRetention func(tenant string) time.Duration
 	// GetEarliestTime, if not nil, returns the time by which queries hide expired entries.
@@ -130,8 +134,8 @@ func New(config Config) *Compactor {
 		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart,
 		ReadBuilderLoad: c.readBuilderLoad, FindRemoteCandidates: c.findRemoteCandidates, ReadCached: config.ReadCached,
 		GetPlacementNode: c.getPlacementNode, CacheObject: config.CacheObject, Scheduler: config.Scheduler, Memory: config.Memory,
-		ReadRecords: c.readRecords,
-		Logger:      config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
+		ReadRecords: c.readRecords, ReadIrrevocableDeletions: config.ReadIrrevocableDeletions, Versions: config.Versions,
+		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})
 	c.Flusher = flush.New(flush.Config{
 		Store: c.store, Budget: c.budget, Scheduler: config.Scheduler, Logger: config.Logger,

@@ -44,14 +44,7 @@ func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, tim
 func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
 	counted ...catalog.Object,
 ) (Counts, error) {
-	return countEntries(ctx, nil, store, inputs, timeRange, maxKeyBytes, NewInput(counted), nil)
-}
-
-// CountEntriesInSlot is CountEntriesWithin for all times, and for a caller that holds slot. counted may have level-0 sections.
-func CountEntriesInSlot(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, maxKeyBytes int64,
-	counted []Section,
-) (Counts, error) {
-	return countEntries(ctx, slot, store, inputs, model.AllTime, maxKeyBytes, counted, nil)
+	return countEntries(ctx, nil, store, inputs, block.ScanOptions{TimeRange: timeRange, MaxKeyBytes: maxKeyBytes}, NewInput(counted), nil)
 }
 
 // ListSharingObjects returns those of others that have an entry of object.
@@ -67,7 +60,7 @@ func (m *Merger) ListSharingObjects(ctx context.Context, object catalog.Object, 
 	}
 	defer reservation.Release()
 	isShared := map[string]bool{}
-	_, err = countEntries(ctx, nil, m.store, inputs, model.AllTime, 0, NewInput(others), func(key string) { isShared[key] = true })
+	_, err = countEntries(ctx, nil, m.store, inputs, block.ScanOptions{TimeRange: model.AllTime}, NewInput(others), func(key string) { isShared[key] = true })
 	return slices.DeleteFunc(slices.Clone(others), func(other catalog.Object) bool { return !isShared[other.Key()] }), err
 }
 
@@ -87,7 +80,7 @@ func describeAsObjects(sections []Section) (objects []catalog.Object, bucketKeys
 }
 
 // countEntries is CountEntriesWithin. slot may be nil. onCopy, if not nil, gets the key of the section that has a copy.
-func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
+func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, options block.ScanOptions,
 	counted []Section, onCopy func(key string),
 ) (counts Counts, err error) {
 	defer recovery.RecoverTo(&err)
@@ -112,17 +105,17 @@ func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, i
 			return Counts{}, err
 		}
 	}
-	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runRead, maxKeyBytes: maxKeyBytes}
+	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runRead, maxKeyBytes: options.MaxKeyBytes}
 	for _, inputs := range merges {
 		var sources []block.Source
 		err := runRead(func() (err error) {
-			sources, err = reader.openInputs(ctx, inputs, timeRange)
+			sources, err = reader.openInputs(ctx, inputs, options.TimeRange)
 			return err
 		})
 		if err != nil {
 			return counts, err
 		}
-		entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange, MaxKeyBytes: maxKeyBytes})
+		entries := block.Merge(sources, options)
 		for err == nil && entries.Next() {
 			err = errors.Join(prober.Add(entries.Run()), slot.Checkpoint(ctx))
 		}

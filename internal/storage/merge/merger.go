@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/sched"
+	"ringlog/internal/version"
 )
 
 // Config configures a Merger.
@@ -33,6 +34,10 @@ type Config struct {
 	// FindRemoteCandidates calls FindCandidates on the Merger of node, which may be this one. It fails if node is slow.
 	FindRemoteCandidates func(ctx context.Context, node model.NodeID, request CandidateRequest) ([]string, error)
 	ReadRecords          ReadRecordsFunc
+	// ReadIrrevocableDeletions, if not nil, reads from the bucket what the tenant's retentions and irrevocable deletions select.
+	ReadIrrevocableDeletions func(ctx context.Context, tenant string) (model.Deletions, error)
+	// Versions, if it is nil, allows only the formats of the first cluster version.
+	Versions *version.Gate
 	// ReadCached, if not nil, fills read from what was passed to CacheObject, and reports whether it could.
 	ReadCached func(read block.Read) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.

@@ -125,6 +125,7 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 		output.DuplicateCount += int64(record.EntryCount)
 	}
 	change := catalog.Change{Add: output.Objects, Sources: sources.ListSources(), HasOnlyNewSources: true}
+	change.MeasureCredit = p.config.Merger.NewPublicationCredit()
 	change.Published = selectForgottenIDs(transaction, change.Sources)
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {

@@ -72,6 +72,7 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 		return sections, err
 	}
 	change := catalog.Change{Add: output.Objects, Sources: collectSources(merged).ListSources(), Published: p.published}
+	change.MeasureCredit = p.config.Merger.NewPublicationCredit()
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
 		return sections, err

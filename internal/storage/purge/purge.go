@@ -144,6 +144,7 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 		return err
 	}
 	change := catalog.Change{CheckPrecondition: p.CheckPrecondition}
+	p.Merger.AccountForRemoval(&change, p.Deletions.GetTimeRange())
 	change.Expired = slices.DeleteFunc(slices.Clone(p.Deletions), func(deletion model.Deletion) bool { return !deletion.IsRetention })
 	var unchanged []catalog.Object
 	var excludedCount int64

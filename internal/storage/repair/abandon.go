@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/verify"
 )
 
@@ -179,7 +180,8 @@ func (o *DamagedObject) removeFromManifest(ctx context.Context, listed catalog.O
 		return err
 	}
 	// Garbage collection deletes the replaced pages of the manifest.
-	if _, err = transaction.Commit(ctx, catalog.Change{Remove: []catalog.Object{listed}}); errors.Is(err, catalog.ErrSuperseded) {
+	change := catalog.Change{Remove: []catalog.Object{listed}, MeasureCredit: merge.ComputeMaxRemovalCredit}
+	if _, err = transaction.Commit(ctx, change); errors.Is(err, catalog.ErrSuperseded) {
 		return o.newNotLiveError()
 	}
 	return err

@@ -1,0 +1,217 @@
+package compactor
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/block"
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/compact"
+	"ringlog/internal/usage"
+	"ringlog/internal/version"
+)
+
+const billedTenant = "acme"
+
+// usageFixture compares the usage of billedTenant with the distinct bytes of its records.
+type usageFixture struct {
+	*fixture
+	versions  *version.Gate
+	deletions model.Deletions
+	sentBytes int64
+}
+
+func runWithUsageFixture(t *testing.T, test func(*testing.T, *usageFixture)) {
+	runWithFixture(t, func(t *testing.T, base *fixture) {
+		f := &usageFixture{fixture: base, versions: version.NewGate(version.Supported)}
+		f.versions.RaiseVersion(catalog.RemovalEndFeature.Version)
+		f.flusher = f.newCompactorWithConfig(Config{
+			Versions: f.versions, ReadIrrevocableDeletions: f.readIrrevocableDeletions,
+		})
+		time.Sleep(12 * time.Hour)
+		test(t, f)
+	})
+}
+
+func (f *usageFixture) readIrrevocableDeletions(context.Context, string) (model.Deletions, error) {
+	if f.retention > 0 {
+		return model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.TimeRange{Max: time.Now().Add(-f.retention).UnixNano()}}}, nil
+	}
+	return f.deletions, nil
+}
+
+// newLines returns a record with 50 new lines of about lineBytes for each of ages. The lines start with word.
+func (f *usageFixture) newLines(word string, lineBytes int, ages ...time.Duration) record {
+	run := model.Run{Key: model.AppendStreamKey(nil, model.Labels{{Name: "pod", Value: "api"}})}
+	for _, age := range ages {
+		for index := range int64(50) {
+			line := fmt.Appendf(nil, "%s %d %s", word, f.sentBytes, strings.Repeat("x", lineBytes))
+			run.Entries = append(run.Entries, model.Entry{Timestamp: time.Now().Add(-age).UnixNano() + index, Line: line})
+			f.sentBytes += int64(len(line))
+		}
+	}
+	return record{billedTenant, block.AppendRecord(nil, []model.Run{run})}
+}
+
+func (f *usageFixture) measureTotalBytes() int64 {
+	f.t.Helper()
+	result, err := usage.New(usage.Config{Store: f.flusher.store, Now: time.Now}).MeasureTenants(f.t.Context(), []string{billedTenant})
+	if err != nil || result.Error != "" {
+		f.t.Fatalf("the measurement has failed: %v %s", err, result.Error)
+	}
+	return result.Measurements[0].TotalBytes
+}
+
+// requireExactUsage also checks the usage after a compaction and after a repetition of the deletions.
+func (f *usageFixture) requireExactUsage() {
+	f.t.Helper()
+	for range 2 {
+		if actual := f.measureTotalBytes(); actual != f.sentBytes {
+			f.t.Fatalf("%d bytes are counted, expected %d", actual, f.sentBytes)
+		}
+		requireNoError(f.t, f.flusher.CompactAll(f.t.Context(), 0))
+		requireNoError(f.t, f.tryErasure(billedTenant, f.deletions))
+	}
+}
+
+func (f *usageFixture) deleteLines(query string) {
+	f.t.Helper()
+	f.deletions = append(f.deletions, model.Deletion{Query: query, TimeRange: model.AllTime})
+	requireNoError(f.t, f.tryErasure(billedTenant, f.deletions))
+}
+
+func (f *usageFixture) expireLines(retention time.Duration) {
+	f.t.Helper()
+	f.retention = retention
+	requireNoError(f.t, f.flusher.CompactAll(f.t.Context(), 0))
+}
+
+// removals each remove the lines with the word "old", which are at least 3 hours old.
+var removals = map[string]func(*usageFixture){
+	"expiry":        func(f *usageFixture) { f.expireLines(2 * time.Hour) },
+	"line filter":   func(f *usageFixture) { f.deleteLines(`{pod="api"} |= "old"`) },
+	"tenant delete": func(f *usageFixture) { f.deleteLines(model.AllStreamsQuery) },
+}
+
+func TestResendThatIsRemovedBeforeAMergeCountsOnce(t *testing.T) {
+	for name, remove := range removals {
+		for _, isOriginalChecked := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, isOriginalChecked=%t", name, isOriginalChecked), func(t *testing.T) {
+				runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+					old := f.newLines("old", 1000, 3*time.Hour)
+					if f.publishRecords(old); isOriginalChecked {
+						requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+					}
+					f.publishRecords(old)
+					f.publishRecords(old, f.newLines("old", 1, 4*time.Hour), f.newLines("new", 10, time.Hour))
+					remove(f)
+					f.requireExactUsage()
+				})
+			})
+		}
+	}
+}
+
+func TestMergeThatAlsoExpiresLinesCountsAResendOnce(t *testing.T) {
+	for _, sizes := range [][2]int{{1, 5000}, {5000, 1}} {
+		runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
+			resent := f.newLines("new", sizes[1], time.Hour)
+			f.publishRecords(f.newLines("old", sizes[0], 3*time.Hour), resent)
+			f.publishRecords(resent)
+			f.expireLines(2 * time.Hour)
+			f.requireExactUsage()
+		})
+	}
+}
+
+// The later publications are those of replaced nodes that return.
+func TestLateCopyOfRemovedLinesCountsOnce(t *testing.T) {
+	for name, remove := range removals {
+		t.Run(name, func(t *testing.T) {
+			runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+				old, kept := f.newLines("old", 1000, 3*time.Hour), f.newLines("new", 10, time.Hour)
+				f.publishRecords(old, kept)
+				remove(f)
+				f.publishRecords(old, kept)
+				f.publishRecords(old)
+				// No removal has reached this timestamp.
+				f.publishRecords(old, f.newLines("old", 3, time.Minute))
+				f.requireExactUsage()
+			})
+		})
+	}
+}
+
+func TestLateCopyCountsOnceAfterAPassWithAnEarlierCutoff(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		older, old := f.newLines("old", 10, 5*time.Hour), f.newLines("old", 1000, 3*time.Hour)
+		f.publishRecords(older, old)
+		f.expireLines(2 * time.Hour)
+		f.publishRecords(older)
+		paused := f.newCompactorWithConfig(Config{
+			Versions: f.versions, ReadConfirmedTime: func(context.Context) (time.Time, error) { return time.Now().Add(-2 * time.Hour), nil },
+		})
+		requireNoError(t, paused.tenants.CompactTenant(t.Context(), billedTenant, compact.Forced, 0))
+		f.publishRecords(old)
+		f.requireExactUsage()
+	})
+}
+
+func TestBackdatedLinesThatNoDeletionSelectsCount(t *testing.T) {
+	runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
+		old := f.newLines("old", 1000, 3*time.Hour)
+		f.publishRecords(old)
+		removals["line filter"](f)
+		f.publishRecords(old, f.newLines("new", 7, 4*time.Hour, 3*time.Hour))
+		f.requireExactUsage()
+	})
+}
+
+func TestResendThatIsPublishedDuringAPurgeCountsOnce(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		old := f.newLines("old", 1000, 3*time.Hour)
+		f.publishRecords(old)
+		resend, other := f.flushRecords(1, old), f.newCompactor()
+		f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+			if operation == bucket.OperationPutIf && key == catalog.ManifestKey(billedTenant) {
+				f.bucket.SetHook(nil)
+				requireNoError(t, other.Publish(t.Context(), []model.Level0Object{resend}))
+			}
+			return apply()
+		})
+		removals["line filter"](f)
+		f.requireExactUsage()
+	})
+}
+
+func TestDamagedResendPreventsNoDeletionAndIsNotCounted(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		old := f.newLines("old", 1000, 3*time.Hour)
+		f.publishRecords(old)
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.publishRecords(old)
+		for _, object := range f.listObjects(billedTenant) {
+			if !object.IsChecked {
+				requireNoError(t, f.bucket.Put(t.Context(), object.Key(), []byte("truncated")))
+			}
+		}
+		removals["tenant delete"](f)
+		f.requireExactUsage()
+	})
+}
+
+func TestPurgeKeepsTheRootFormatOfTheFirstClusterVersion(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.flusher = f.newCompactorWithConfig(Config{Versions: version.NewGate(version.Supported)})
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["line filter"](f)
+		if header := f.readObject(catalog.ManifestKey(billedTenant))[:4]; string(header) != "RLC\x04" {
+			t.Fatalf("the root starts with %q, expected format 4", header)
+		}
+	})
+}

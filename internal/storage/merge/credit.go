@@ -1,0 +1,254 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/logql"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/sched"
+	"ringlog/internal/status"
+)
+
+// This file keeps catalog.IngestionCounter from counting an entry twice once a copy can no longer be compared with its original.
+// A commit that removes entries subtracts the duplicates among them. A later publication omits the entries that such a commit may
+// have removed. Both measure against the root that they replace, so no concurrent commit falls between them. If a measurement is
+// impossible, the credit is its upper bound.
+
+const (
+	// maxCreditMeasurements bounds how often one commit decodes objects, so that frequent other commits cannot starve it.
+	maxCreditMeasurements = 3
+	// publicationCreditTimeout bounds how long the filters of a tenant's deletions delay an attempt of its publication.
+	publicationCreditTimeout = 10 * time.Second
+)
+
+var errContendedManifest = errors.New("other commits keep changing the overlapping objects")
+
+func logUnknownCredit(logger *slog.Logger, objects []catalog.Object, creditBytes int64, cause error) {
+	logger.Warn("the usage omits lines that may be duplicates", "tenant", objects[0].Section.Tenant, "bytes", creditBytes, "error", cause)
+}
+
+func (m *Merger) newDistinctCounter(memoryClass memory.Class, slotClass sched.Class) DistinctCounter {
+	return DistinctCounter{Store: m.store, Scheduler: m.config.Scheduler, Memory: m.config.Memory, MemoryClass: memoryClass, SlotClass: slotClass}
+}
+
+// AccountForRemoval sets MeasureCredit and RemovedRange of change, which expires or purges entries within timeRange.
+func (m *Merger) AccountForRemoval(change *catalog.Change, timeRange model.TimeRange) {
+	change.MeasureCredit = m.newRemovalCredit()
+	if m.config.Versions != nil && m.config.Versions.IsActive(catalog.RemovalEndFeature) {
+		change.RemovedRange = &timeRange
+	}
+}
+
+func (m *Merger) newRemovalCredit() catalog.CreditFunc {
+	counter := m.newDistinctCounter(memory.Compaction, sched.Compaction)
+	var measuredKeys []string
+	var creditBytes int64
+	var measurementCount int
+	return func(ctx context.Context, current *catalog.Manifest, change catalog.Change) (int64, error) {
+		neighbors, err := listNeighbors(ctx, current, change.Remove)
+		if err != nil {
+			return 0, err
+		}
+		// Only the entries of change.Remove lose copies, and neighbors has all other copies of those.
+		before := selectPossibleCopies(slices.Concat(neighbors, change.Remove))
+		if len(before.unchecked) == 0 {
+			return 0, nil
+		}
+		keys := listObjectKeys(neighbors)
+		if measurementCount > 0 && slices.Equal(keys, measuredKeys) {
+			return creditBytes, nil
+		}
+		measuredKeys, err = keys, errContendedManifest
+		var beforeBytes, afterBytes int64
+		if measurementCount++; measurementCount <= maxCreditMeasurements {
+			beforeBytes, err = counter.countDuplicateBytes(ctx, before)
+		}
+		if err == nil {
+			afterBytes, err = counter.countDuplicateBytes(ctx, selectPossibleCopies(slices.Concat(neighbors, change.Add)))
+		}
+		// Only a transient error may delay the removal. If an object is missing because the root has changed, the next attempt measures again.
+		if creditBytes = beforeBytes - afterBytes; err != nil && ctx.Err() == nil && status.GetCode(err) != status.Unavailable {
+			creditBytes = before.getMaxCredit(change)
+			logUnknownCredit(m.config.Logger, change.Remove, creditBytes, err)
+			return creditBytes, nil
+		}
+		return creditBytes, err
+	}
+}
+
+// ComputeMaxRemovalCredit is the catalog.Change.MeasureCredit of a commit that removes unreadable objects.
+func ComputeMaxRemovalCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (int64, error) {
+	neighbors, err := listNeighbors(ctx, current, change.Remove)
+	return selectPossibleCopies(slices.Concat(neighbors, change.Remove)).getMaxCredit(change), err
+}
+
+func listObjectKeys(objects []catalog.Object) (keys []string) {
+	for index := range objects {
+		keys = append(keys, objects[index].Key())
+	}
+	return keys
+}
+
+// listNeighbors returns the other objects of manifest that may share an entry with objects, unless both are checked.
+func listNeighbors(ctx context.Context, manifest *catalog.Manifest, objects []catalog.Object) ([]catalog.Object, error) {
+	timeRange, isOwn := model.EmptyTimeRange, map[catalog.ObjectID]bool{}
+	for index := range objects {
+		timeRange, isOwn[objects[index].ID] = timeRange.Union(objects[index].Section.TimeRange), true
+	}
+	listed, err := manifest.ListObjects(ctx, timeRange)
+	return slices.DeleteFunc(listed, func(other catalog.Object) bool { return isOwn[other.ID] || !overlapsAnother(&other, objects) }), err
+}
+
+// overlapsAnother reports whether the descriptions allow object to share an entry with another one of others.
+func overlapsAnother(object *catalog.Object, others []catalog.Object) bool {
+	for index := range others {
+		if other := &others[index]; object.Overlaps(other) && other.ID != object.ID {
+			return true
+		}
+	}
+	return false
+}
+
+// possibleCopies holds objects that may share entries. Each duplicate is in an unchecked one (I13).
+type possibleCopies struct{ checked, unchecked []catalog.Object }
+
+func selectPossibleCopies(objects []catalog.Object) (selected possibleCopies) {
+	for index := range objects {
+		if object := &objects[index]; object.IsChecked {
+			selected.checked = append(selected.checked, *object)
+		} else if overlapsAnother(object, objects) {
+			selected.unchecked = append(selected.unchecked, *object)
+		}
+	}
+	return selected
+}
+
+// getMaxCredit bounds the duplicates that change removes from p.
+func (p possibleCopies) getMaxCredit(change catalog.Change) int64 {
+	return min(catalog.SumRawBytes(change.Remove)-catalog.SumRawBytes(change.Add), catalog.SumRawBytes(p.unchecked))
+}
+
+// countDuplicateBytes returns the size of the entries of objects beyond one copy of each.
+func (c DistinctCounter) countDuplicateBytes(ctx context.Context, objects possibleCopies) (int64, error) {
+	distinctBytes, err := c.countObjectBytes(ctx, objects.unchecked, objects.checked)
+	return catalog.SumRawBytes(objects.unchecked) - distinctBytes, err
+}
+
+// countObjectBytes is CountBytes with one merge for each day, since an object lies within one.
+func (c DistinctCounter) countObjectBytes(ctx context.Context, objects, counted []catalog.Object) (rawBytes int64, _ error) {
+	byDay := map[int64][]catalog.Object{}
+	for _, object := range objects {
+		day := GetDay(object.Section.TimeRange.Max)
+		byDay[day] = append(byDay[day], object)
+	}
+	for _, day := range slices.Sorted(maps.Keys(byDay)) {
+		dayBytes, err := c.CountBytes(ctx, NewInputs(GroupSortedRuns(byDay[day])), NewInput(counted))
+		if rawBytes += dayBytes; err != nil {
+			return 0, err
+		}
+	}
+	return rawBytes, nil
+}
+
+// NewPublicationCredit returns the catalog.Change.MeasureCredit of one commit that only adds objects. The result never fails.
+func (m *Merger) NewPublicationCredit() catalog.CreditFunc {
+	return (&publicationCredit{Merger: m}).measureCredit
+}
+
+// publicationCredit is the state of the attempts of one commit.
+type publicationCredit struct {
+	*Merger
+	// selected holds the added objects with an entry that the deletions with deletionsDigest select. selectedBytes is the size of those
+	// entries, or an upper bound if scanError is set.
+	deletionsDigest  uint64
+	selected         []catalog.Object
+	selectedBytes    int64
+	scanError        error
+	measurementCount int
+}
+
+func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (int64, error) {
+	deletions, removed := current.ListRemovals()
+	if len(deletions) == 0 && removed.IsEmpty() {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, publicationCreditTimeout)
+	defer cancel()
+	overlapsRemoved := func(object catalog.Object) bool { return object.Section.TimeRange.Overlaps(removed) }
+	if p.config.ReadIrrevocableDeletions != nil && slices.ContainsFunc(change.Add, overlapsRemoved) {
+		irrevocable, err := p.config.ReadIrrevocableDeletions(ctx, change.Add[0].Section.Tenant)
+		if err != nil {
+			p.config.Logger.Warn("the usage omits the lines that may have been deleted before", "tenant", change.Add[0].Section.Tenant, "error", err)
+			irrevocable = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}
+		}
+		for _, deletion := range irrevocable {
+			deletion.TimeRange = deletion.TimeRange.Intersect(removed)
+			deletions = append(deletions, deletion)
+		}
+	}
+	added := slices.DeleteFunc(slices.Clone(change.Add), func(object catalog.Object) bool { return !deletions.Overlaps(object.Section.TimeRange) })
+	if len(added) == 0 {
+		return 0, nil
+	}
+	creditBytes, err := p.countRemovedBytes(ctx, current, added, deletions)
+	if err != nil {
+		logUnknownCredit(p.config.Logger, added, p.selectedBytes, err)
+		return p.selectedBytes, nil
+	}
+	return creditBytes, nil
+}
+
+// countRemovedBytes returns the size of the entries of added that deletions selects and current lacks. The others are duplicates,
+// whose removal lowers the counter. It sets p.selectedBytes also after an error.
+func (p *publicationCredit) countRemovedBytes(ctx context.Context, current *catalog.Manifest, added []catalog.Object, deletions model.Deletions,
+) (int64, error) {
+	counter := p.newDistinctCounter(memory.Publish, sched.Publish)
+	filtered := counter
+	var err error
+	if filtered.exclusions, err = logql.CompileDeletions(deletions); err != nil {
+		p.selectedBytes = catalog.SumRawBytes(added)
+		return 0, err
+	}
+	timeRange := getInputTimeRange([]Input{NewInput(added)})
+	if digest := deletions.ComputeDigest(timeRange); digest != p.deletionsDigest {
+		p.deletionsDigest = digest
+		p.scanObjects(ctx, filtered, added)
+	}
+	if p.scanError != nil || len(p.selected) == 0 {
+		return 0, p.scanError
+	}
+	neighbors, err := listNeighbors(ctx, current, p.selected)
+	if err != nil || len(neighbors) == 0 {
+		return p.selectedBytes, err
+	}
+	if p.measurementCount++; p.measurementCount > maxCreditMeasurements {
+		return 0, errContendedManifest
+	}
+	newBytes, err := counter.countObjectBytes(ctx, p.selected, neighbors)
+	if err != nil {
+		return 0, err
+	}
+	keptBytes, err := filtered.countObjectBytes(ctx, p.selected, neighbors)
+	return newBytes - keptBytes, err
+}
+
+// scanObjects sets p.selected, p.selectedBytes and p.scanError.
+func (p *publicationCredit) scanObjects(ctx context.Context, filtered DistinctCounter, added []catalog.Object) {
+	p.selected, p.selectedBytes, p.scanError = nil, 0, nil
+	for index, object := range added {
+		keptBytes, err := filtered.countObjectBytes(ctx, added[index:index+1], nil)
+		if keptBytes < object.Section.RawBytes {
+			p.selected, p.selectedBytes = append(p.selected, object), p.selectedBytes+object.Section.RawBytes-keptBytes
+		}
+		if err != nil {
+			p.scanError = err
+		}
+	}
+}

@@ -1,0 +1,20 @@
+# A node that returned after a deletion billed the deleted lines again
+
+**Found by** an independent tester (a model), on usage. `ingested_bytes` rose from 265,160 to 530,320 without a push.
+
+**Cause.** The node published its records again. Their first copies were gone, so nothing could recognize them as duplicates.
+
+**Fix.** The root records the end of the removed timestamps. A publication below that end omits the entries that a retention or an
+irrevocable deletion selects, unless the manifest still has them. A credit by the next sweep was rejected: a final row could precede it.
+So was omitting all lines that a deletion selects: `tenant delete` would not bill the tenant's unpublished lines.
+
+The first version relied on the root's expiries for retentions. The simulation then billed one line twice in 150 seeds. A pass with an
+earlier cutoff lowers that record, so expiries now raise the end too.
+
+**Cost.** Root format 5, from cluster version 2 on. A publication of lines below the end reads the settings, and decodes the objects
+that a deletion overlaps, for at most 10 s in each attempt. A selected line that is published only after the removal is not billed.
+
+**Remains.** A deletion before cluster version 2 records no end, so a node that returns after it still bills its lines again.
+
+**Test.** `TestLateCopyOfRemovedLinesCountsOnce`, `TestLateCopyCountsOnceAfterAPassWithAnEarlierCutoff`,
+`TestBackdatedLinesThatNoDeletionSelectsCount` and `TestRandomFaultsNeverBillALineTwice`.
