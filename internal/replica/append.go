@@ -34,13 +34,18 @@ func (r *Replica) Restore(records []*Record, isReadable func(*Record) bool) (kep
 }
 
 // Append stores a writer's record. Unless it returns an error, it calls done with the replica's vote once the record
-// is durable, or with the cause of the failure.
+// is durable, which may be before it returns, or with the cause of the failure.
 func (r *Replica) Append(header Header, payload []byte, done func(Vote, error)) error {
 	if header.Placement < r.fence {
 		return ErrFenced
 	}
 	if r.isStopping() || r.isSealed {
 		return ErrStopping
+	}
+	// A delayed append must not return flushed entries to a WAL that has been erased since.
+	if id := header.ID; (r.coveredIDs.Contains(id) || r.savedState.isPublished(id)) && !r.state.Aborted.Contains(id) {
+		done(r.GetVote(), nil)
+		return nil
 	}
 	// The vote is taken when the record becomes part of the summaries. A restarted peer therefore either finds the
 	// record in its catch-up target, or is shown as restarted by the vote (T1).

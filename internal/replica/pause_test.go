@@ -32,3 +32,19 @@ func TestResumedReplicaDoesNotFlushPublishedRecords(t *testing.T) {
 		})
 	}
 }
+
+// The record's entries may have been deleted, and the WAL erased, since the flush.
+func TestDelayedAppendOfAFlushedRecordWritesNothing(t *testing.T) {
+	p := newTestPartition(t)
+	header := p.appendRecord(0, 1)
+	for _, duration := range []time.Duration{testPolicy.FlushAge + time.Second, testPolicy.PublishAge + peerTimeout} {
+		p.runFor(duration)
+		previousCount, isAcknowledged := p.appendCount, false
+		err := p.nodes[2].Append(header, nil, func(_ Vote, err error) { isAcknowledged = err == nil })
+		if p.runEvents(); err != nil || !isAcknowledged || p.appendCount != previousCount {
+			t.Errorf("after %s: error = %v, isAcknowledged = %t, and %d writes; expected an acknowledgment without a write",
+				duration, err, isAcknowledged, p.appendCount-previousCount)
+		}
+	}
+	p.requireHoldings(allRanks, 0, 0)
+}

@@ -135,14 +135,31 @@ func hasConsistentFiles(names []string) bool {
 }
 
 // MayHaveEntries is false if directory is missing, or all its segments are empty.
-func MayHaveEntries(directory string) bool {
+func MayHaveEntries(directory string) bool { return mayHaveContent(directory, segmentSuffix) }
+
+// MayHaveReleasedEntries is false if directory is missing, or all its free files are empty.
+func MayHaveReleasedEntries(directory string) bool { return mayHaveContent(directory, freeSuffix) }
+
+// TruncateFreeFiles empties the free files in directory, whose Log must not be open.
+func TruncateFreeFiles(fileSystem vfs.FS, directory string) error {
+	closed := Log{config: Config{FS: fileSystem, Directory: directory}}
+	names, err := fileSystem.ListDirectory(directory)
+	for _, name := range names {
+		if strings.HasSuffix(name, freeSuffix) {
+			err = errors.Join(err, closed.truncateFreeFile(filepath.Join(directory, name)))
+		}
+	}
+	return err
+}
+
+func mayHaveContent(directory, suffix string) bool {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}
 	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
 		info, err := entry.Info()
-		return strings.HasSuffix(entry.Name(), segmentSuffix) && (err != nil || info.Size() > 0)
+		return strings.HasSuffix(entry.Name(), suffix) && (err != nil || info.Size() > 0)
 	})
 }
 

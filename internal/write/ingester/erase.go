@@ -32,7 +32,7 @@ func (i *Ingester) HasRecoveredRecords() bool { return i.hasRecoveredRecords }
 // that role, and fails if the WAL may have unflushed records. It ignores a directory that is unreachable, is locked or belongs to another cluster.
 func EraseUnusedWAL(ctx context.Context, directory, clusterID string, logger *slog.Logger) (err error) {
 	walDirectory := (&Disk{directory: directory}).getWALDirectory()
-	if _, err := os.Lstat(walDirectory); vfs.IsUnreachable(err) || !wal.MayHaveEntries(walDirectory) {
+	if _, err := os.Lstat(walDirectory); vfs.IsUnreachable(err) || !wal.MayHaveEntries(walDirectory) && !wal.MayHaveReleasedEntries(walDirectory) {
 		return nil
 	}
 	disk, err := OpenDisk(directory)
@@ -45,11 +45,15 @@ func EraseUnusedWAL(ctx context.Context, directory, clusterID string, logger *sl
 	if isOwn := disk.identity.CheckOwner(clusterID, "") == nil; !isOwn {
 		return nil
 	}
+	config := newWALConfig(disk, logger)
+	// Free files have only released records, so this needs no FlushedStartToken.
+	if err := wal.TruncateFreeFiles(config.FS, walDirectory); err != nil || !wal.MayHaveEntries(walDirectory) {
+		return err
+	}
 	remedy := fmt.Sprintf("start the node with the ingester role, or delete %s to give up its records", disk.getWALDirectory())
 	if disk.identity.FlushedStartToken == "" {
 		return fmt.Errorf("the WAL may have unflushed records: %s", remedy)
 	}
-	config := newWALConfig(disk, logger)
 	config.ReportDamage = func() error { return fmt.Errorf("the WAL is damaged: %s", remedy) }
 	var locations []model.WALLocation
 	log, _, err := wal.Open(config, func(_ []byte, location wal.Location) error {

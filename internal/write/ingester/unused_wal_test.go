@@ -1,13 +1,11 @@
 package ingester
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 )
 
@@ -25,11 +23,6 @@ func TestErasureOfAnUnusedWALTruncatesItsFreeFiles(t *testing.T) {
 	require.NoError(t, os.MkdirAll(disk.getWALDirectory(), 0o700))
 	path := filepath.Join(disk.getWALDirectory(), "0000000000000001.free")
 	require.NoError(t, os.WriteFile(path, []byte("secret"), 0o600))
-	knownbug.Expect(t, "A former ingester can keep deleted lines in a free WAL file", func() error {
-		err := EraseUnusedWAL(t.Context(), disk.directory, disk.GetIdentity().ClusterID, slog.New(slog.DiscardHandler))
-		if content, _ := os.ReadFile(path); err == nil && len(content) > 0 {
-			return fmt.Errorf("the erasure has succeeded, and %s has %q", path, content)
-		}
-		return nil
-	})
+	require.NoError(t, EraseUnusedWAL(t.Context(), disk.directory, disk.GetIdentity().ClusterID, slog.New(slog.DiscardHandler)))
+	require.Equal(t, "", string(require.Value(os.ReadFile(path))))
 }

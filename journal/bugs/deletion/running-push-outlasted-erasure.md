@@ -7,8 +7,6 @@ The request became `processed` with those lines in every WAL.
 
 **Fix.** In the first step of a pass, each node confirms its settings and waits for its running pushes.
 
-**Remains.** By reading, an append that the network delays throughout a pass still reaches the WAL of its replica.
-
 **Cost.** Each push takes a mutex once. A pass calls every node once more, and waits for up to 7.5 s.
 
 **Test.** `TestWaitForRunningPushesWaitsForAnAppend`.

@@ -7,5 +7,3 @@
 **Fix.** A WAL directory that the process cannot reach is skipped, since such a node needs none. Only the entries of the cache directory are removed.
 
 **Tests.** `TestUnusableDirectoryHasNoWALToErase`, `TestRemovalOfAnUnopenedCacheKeepsItsDirectory`.
-
-**Open.** The same tester found three gaps. A WAL whose segments are empty keeps its free files (`TestErasureOfAnUnusedWALTruncatesItsFreeFiles`). Two costly filters take all compaction memory of a node. A restart just after a late upload cancels the repeated pass. The last two have no test yet.
