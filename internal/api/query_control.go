@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ringlog/internal/query/control"
+	"ringlog/internal/query/plan"
 	"ringlog/internal/tenant"
 )
 
@@ -23,7 +24,10 @@ func (s *server) controlQuery(serve tenantHandler) tenantHandler {
 		description := control.Description{
 			Tenant: tenantID, Actor: getActor(request), FormatRequest: func() string { return formatRequest(path, form) },
 		}
-		execute := func(ctx context.Context) error { return serve(writer, request.WithContext(ctx), tenantID) }
+		execute := func(ctx context.Context) error {
+			// A query can list its sources at any time, and so read the entries of the next owner of a deleted tenant's ID.
+			return serve(writer, request.WithContext(plan.WithResultCheck(ctx, tenant.Reauthorize)), tenantID)
+		}
 		return s.Queries.RunQuery(request.Context(), description, func(ctx context.Context) error {
 			if maxCount := control.GetLimits(ctx).MaxConcurrentCount; maxCount > 0 {
 				return s.Admission.RunWithinLimit(ctx, tenantID, maxCount, func(ctx context.Context) error {
