@@ -1,12 +1,10 @@
 package test
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 )
 
@@ -66,10 +64,5 @@ func TestAuditEntryOfATenantSurvivesACrash(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	id := cluster.getClient(t, 2, "acme").requestDeletion(`{app="a"}`)
 	cluster.Nodes[2].Kill()
-	knownbug.Expect(t, "A crash loses tenants' latest audit entries", func() error {
-		if !strings.Contains(cluster.runAdmin(t, "audit").requireExit(0).stdout, id) {
-			return fmt.Errorf("the audit log lacks the delete request %s", id)
-		}
-		return nil
-	})
+	cluster.runAdmin(t, "audit").requireExit(0, id)
 }

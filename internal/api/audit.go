@@ -14,7 +14,7 @@ import (
 	"ringlog/internal/tenant"
 )
 
-// auditSaveTimeout bounds how long an outage of the bucket delays the response to an operator.
+// auditSaveTimeout bounds how long an outage of the bucket delays a response.
 const auditSaveTimeout = time.Second
 
 // maintenanceRoutes change no setting and no answer, and scripts call them often. They are not audited.
@@ -49,15 +49,13 @@ func (s *server) auditChange(request *http.Request, tenantID string, serve func(
 	if err != nil {
 		entry.Status = int(status.GetCode(err))
 	}
-	switch {
-	case isAdded:
-	case isOperator:
+	if !isAdded {
 		// net/http sends a short response only when the handler returns.
 		ctx, cancel := context.WithTimeout(ctx, auditSaveTimeout)
 		defer cancel()
-		_ = s.Audit.SaveEntry(ctx, entry) // audit.Log.Run repeats the save.
-	default:
-		s.Audit.AddEntry(ctx, entry, false)
+		if s.Audit.AddEntry(ctx, entry, isOperator) {
+			_ = s.Audit.SaveEntries(ctx) // audit.Log.Run repeats the save.
+		}
 	}
 	return err
 }

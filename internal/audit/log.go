@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,13 +18,13 @@ import (
 )
 
 const (
-	// An operator's entry that SaveEntry has not saved follows after operatorSaveDelay. Those of tenants wait for saveInterval, which bounds their objects.
+	// If the save of an operator's entry has failed, it is repeated after operatorSaveDelay, and that of a tenant's within saveInterval.
 	operatorSaveDelay = time.Second
 	saveInterval      = time.Minute
 	// lastSaveTimeout bounds how long an outage of the bucket delays a stop.
 	lastSaveTimeout = 3 * time.Second
-	// The unsaved entries of the operators, and those of all tenants, have at most maxPendingBytes each. One tenant has at most
-	// maxTenantPendingBytes. Further entries are only logged.
+	// The unsaved entries of the operators have at most maxPendingBytes, and so have those that all tenants add between two saves
+	// of Run. One tenant has at most maxTenantPendingBytes. Further entries are only logged.
 	maxPendingBytes       = 8 << 20
 	maxTenantPendingBytes = 256 << 10
 )
@@ -42,13 +43,18 @@ type Config struct {
 type Log struct {
 	config       Config
 	saveRequests wait.Signal
-	// saveLock guards unsaved, whose PUT has failed. It is repeated under the same key, so that no entry is stored twice.
+	// saveLock guards unsaved, latest and takenCount.
 	saveLock *semaphore.Weighted
-	unsaved  []batch
+	// unsaved holds the batches whose PUT has failed. It is repeated under the same key, so that no entry is stored twice.
+	unsaved []batch
+	// latest is the last saved batch, and takenCount the addedCount up to which entries have left pending.
+	latest     batch
+	takenCount int64
+	addedCount atomic.Int64
 
 	mutex   sync.Mutex
 	pending []Entry
-	// operatorBytes and allTenantsBytes divide the size of pending, and tenantBytes the latter.
+	// operatorBytes is the operators' part of pending. tenantBytes divides allTenantsBytes, which Run resets.
 	operatorBytes, allTenantsBytes int
 	tenantBytes                    map[string]int
 }
@@ -102,35 +108,46 @@ func (l *Log) enqueueEntry(entry Entry, isOperator bool) (hasRoom bool) {
 		return false
 	}
 	l.pending = append(l.pending, entry)
+	l.addedCount.Add(1)
 	return true
 }
 
-func (l *Log) takePendingEntries() (entries []Entry) {
+func (l *Log) takePendingEntries() (entries []Entry, addedCount int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	entries, l.pending, l.operatorBytes, l.allTenantsBytes = l.pending, nil, 0, 0
-	clear(l.tenantBytes)
-	return entries
+	entries, l.pending, l.operatorBytes = l.pending, nil, 0
+	return entries, l.addedCount.Load()
 }
 
-// SaveEntries returns nil once the bucket has each entry that was added before the call.
+func (l *Log) resetTenantQuotas() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.allTenantsBytes = 0
+	clear(l.tenantBytes)
+}
+
+// SaveEntries returns nil once the bucket has each entry that was added before the call. Concurrent calls share their PUTs.
 func (l *Log) SaveEntries(ctx context.Context) error {
+	requiredCount := l.addedCount.Load()
 	if err := l.saveLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer l.saveLock.Release(1)
-	if err := l.writeUnsavedBatches(ctx); err != nil {
+	if err := l.writeUnsavedBatches(ctx); err != nil || l.takenCount >= requiredCount {
 		return err
 	}
-	l.unsaved = newBatches(l.takePendingEntries())
+	var entries []Entry
+	entries, l.takenCount = l.takePendingEntries()
+	l.unsaved = newBatches(entries, l.latest)
 	return l.writeUnsavedBatches(ctx)
 }
 
 func (l *Log) writeUnsavedBatches(ctx context.Context) error {
 	for ; len(l.unsaved) > 0; l.unsaved = slices.Delete(l.unsaved, 0, 1) {
-		if err := writeBatch(ctx, l.config.Bucket, l.unsaved[0]); err != nil {
+		if err := l.unsaved[0].writeEntries(ctx, l.config.Bucket); err != nil {
 			return err
 		}
+		l.latest = l.unsaved[0]
 	}
 	return nil
 }
@@ -138,7 +155,9 @@ func (l *Log) writeUnsavedBatches(ctx context.Context) error {
 // Run saves the entries until ctx ends, and once more then.
 func (l *Log) Run(ctx context.Context) error {
 	for wait.SleepInterruptibly(ctx, saveInterval, l.saveRequests) && wait.Sleep(ctx, operatorSaveDelay) {
-		if err := l.SaveEntries(ctx); err != nil && ctx.Err() == nil {
+		if err := l.SaveEntries(ctx); err == nil {
+			l.resetTenantQuotas()
+		} else if ctx.Err() == nil {
 			l.config.Logger.Warn("cannot save the audit log; the next attempt includes its entries", "error", err)
 		}
 	}

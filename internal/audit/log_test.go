@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/goldentest"
+	"ringlog/internal/require"
 )
 
 func newTestLog() (*Log, *buckettest.Memory, *bytes.Buffer) {
@@ -50,7 +51,7 @@ func TestEntriesAreStoredOnceThroughLostRepliesAndAStop(t *testing.T) {
 			}
 		}
 		objects.SetHook(func(_ context.Context, operation bucket.Operation, _ string, apply func() error) error {
-			if err := apply(); err != nil || operation != bucket.OperationPut {
+			if err := apply(); err != nil || operation != bucket.OperationPutIf {
 				return err
 			}
 			return errors.New("injected fault")
@@ -108,4 +109,35 @@ func TestObjectMatchesItsGoldenFile(t *testing.T) {
 			value, _, err := entriesCodec.Decode(data)
 			return value, err
 		})
+}
+
+func TestSavesOfOneMinuteShareAnObjectThatADelayedPUTCannotShorten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, objects, _ := newTestLog()
+		var delayedPUTs []func() error
+		objects.SetHook(func(_ context.Context, operation bucket.Operation, _ string, apply func() error) error {
+			if operation == bucket.OperationPutIf {
+				delayedPUTs = append(delayedPUTs, apply)
+			}
+			return apply()
+		})
+		const entryCount = 120
+		for range entryCount {
+			log.AddEntry(t.Context(), Entry{Tenant: "acme"}, false)
+			require.NoError(t, log.SaveEntries(t.Context()))
+			time.Sleep(time.Second)
+		}
+		_ = delayedPUTs[0]()
+		require.Equal(t, entryCount, len(readActions(t, log, "")))
+		require.Equal(t, 2, len(require.Value(ListKeys(t.Context(), objects))))
+	})
+}
+
+func TestSavesDoNotRefillTheQuotaOfATenant(t *testing.T) {
+	log, _, _ := newTestLog()
+	for index := 0; log.AddEntry(t.Context(), Entry{Tenant: "flood", Action: strings.Repeat("x", maxTextBytes)}, false); index++ {
+		if require.NoError(t, log.SaveEntries(t.Context())); index > maxTenantPendingBytes/maxTextBytes {
+			t.Fatalf("%d entries were accepted", index)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"ringlog/internal/bucket"
@@ -12,37 +13,64 @@ import (
 	"ringlog/internal/envelope"
 )
 
-// KeyPrefix is followed by a UTC day, a slash and a random name. Each object is immutable, and has entries of that day.
+// KeyPrefix is followed by a UTC day, a slash and a random name. Each object has entries of that day, and only grows.
 const KeyPrefix = "audit/"
 
 var entriesCodec = document.NewJSONCodec[[]Entry](envelope.Format{Magic: "RAU", Version: 1})
 
-// batch is the content of one object.
+// maxExtendedBytes is the size from which an object takes no further entries. It also takes none from saveInterval after its first.
+// Objects never expire, so that bounds how many of them tenants can cause.
+const maxExtendedBytes = 64 << 10
+
+// batch is the content of one object, of which stored is the last known version.
 type batch struct {
 	key     string
 	entries []Entry
+	stored  document.Snapshot[[]Entry]
 }
 
 func getDayPrefix(day time.Time) string { return KeyPrefix + day.UTC().Format(time.DateOnly) + "/" }
 
-func newBatches(entries []Entry) (batches []batch) {
+// newBatches divides entries by day, and extends latest if it can.
+func newBatches(entries []Entry, latest batch) (batches []batch) {
 	byPrefix := map[string][]Entry{}
 	for _, entry := range entries {
 		prefix := getDayPrefix(entry.Time)
 		byPrefix[prefix] = append(byPrefix[prefix], entry)
 	}
 	for _, prefix := range slices.Sorted(maps.Keys(byPrefix)) {
-		batches = append(batches, batch{prefix + rand.Text(), byPrefix[prefix]})
+		if added := byPrefix[prefix]; strings.HasPrefix(latest.key, prefix) && latest.canAddEntry(added[0]) {
+			batches = append(batches, batch{latest.key, slices.Concat(latest.entries, added), latest.stored})
+		} else {
+			batches = append(batches, batch{key: prefix + rand.Text(), entries: added})
+		}
 	}
 	return batches
 }
 
-func writeBatch(ctx context.Context, store bucket.Bucket, written batch) error {
-	data, err := entriesCodec.Encode(written.entries, 1)
-	if err != nil {
-		return err
+func (b *batch) canAddEntry(added Entry) bool {
+	size := 0
+	for _, entry := range b.entries {
+		size += entry.measureBytes()
 	}
-	return store.Put(ctx, written.key, data)
+	return size < maxExtendedBytes && added.Time.Sub(b.entries[0].Time) < saveInterval
+}
+
+// writeEntries uses a conditional PUT, so that a delayed one cannot replace a later version.
+func (b *batch) writeEntries(ctx context.Context, store bucket.Bucket) error {
+	object := document.Document[[]Entry]{Bucket: store, Key: b.key, Codec: entriesCodec}
+	stored, err := object.Update(ctx, b.stored, func(current document.Snapshot[[]Entry], _ bool) (*[]Entry, error) {
+		if len(current.Value) >= len(b.entries) {
+			return nil, nil
+		}
+		return &b.entries, nil
+	})
+	if err == nil {
+		b.stored = stored
+	} else if document.IsDamage(err) {
+		*b = batch{key: getDayPrefix(b.entries[0].Time) + rand.Text(), entries: b.entries}
+	}
+	return err
 }
 
 func readEntries(ctx context.Context, store bucket.Bucket, key string) ([]Entry, error) {
