@@ -39,8 +39,8 @@ func TestLinesThatHadExpiredAtACompactionNeverReturn(t *testing.T) {
 	requireEqual(t, []string{"kept"}, otherClient.queryLines(`{app="a"}`))
 }
 
-// lengthenAfterPartialExpiry returns the older stream, which is unflushed while a background compaction expires a newer one.
-func lengthenAfterPartialExpiry(t *testing.T, cluster testCluster) stream {
+// expireBesideUnflushedStream returns the older stream, which is unflushed while a background compaction expires a newer one.
+func expireBesideUnflushedStream(t *testing.T, cluster testCluster) stream {
 	client := cluster.getClient(t, 0, "acme")
 	client.push(newStream(labels{"app": "a"}, baseTime.Add(-10*24*time.Hour), "expired"))
 	cluster.runAdmin(t, "compact").requireExit(0)
@@ -48,6 +48,12 @@ func lengthenAfterPartialExpiry(t *testing.T, cluster testCluster) stream {
 	client.push(unflushed)
 	cluster.runAdmin(t, "tenant", "set", "acme", "retention=7d", "--confirm").requireExit(0)
 	waitUntil(t, "the published line has expired", func() bool { return cluster.verifyBucket(t).StoredEntries == 0 })
+	return unflushed
+}
+
+// lengthenAfterPartialExpiry returns the result of expireBesideUnflushedStream.
+func lengthenAfterPartialExpiry(t *testing.T, cluster testCluster) stream {
+	unflushed := expireBesideUnflushedStream(t, cluster)
 	cluster.runAdmin(t, "tenant", "set", "acme", "retention=30d").requireExit(0)
 	return unflushed
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -12,9 +13,11 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
+	"ringlog/internal/ring"
 	"ringlog/internal/storage/backup"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -55,6 +58,11 @@ func (f *adminFlags) adaptRegistryCommand(run registryCommand, isReadOnly bool) 
 		}
 		registry := tenant.NewRegistry(store)
 		registry.CheckConversion = func(storedFormat int) error { return checkEarlierReleaseStopped(command, store, storedFormat) }
+		readClusterVersion := sync.OnceValues(func() (version.Cluster, error) { return ring.ReadClusterVersion(command.Context(), store) })
+		registry.IsFeatureActive = func(feature version.Feature) bool {
+			active, err := readClusterVersion()
+			return err == nil && active >= feature.Version
+		}
 		manifests := catalog.NewStore(catalog.Config{Bucket: store})
 		registry.SetExpiryReader(manifests.ReadExpiries, tenant.StoredEntries{FindHarmlessCutoff: compactor.New(compactor.Config{Store: manifests}).FindHarmlessCutoff})
 		return run(command, bucketRegistry{registry, store, command.CommandPath()}, arguments)

@@ -40,6 +40,9 @@ func (s *services) Rebuild(ctx context.Context, key string) error {
 			return status.Errorf(status.NotFound, "partition %d has never existed: expected 1 to %d", partition, current.NextPartitionID-1)
 		}
 	}
+	if tenantID, isManifest := catalog.ParseManifestKey(key); isManifest {
+		s.hideLateCopies(ctx, []string{tenantID})
+	}
 	return s.compactor.Rebuild(ctx, key)
 }
 

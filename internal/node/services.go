@@ -285,7 +285,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		if s.ingester, err = ingester.New(ingester.Config{
 			NodeID: s.identity.ID, RPCName: s.cluster.GetRPCName(), Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
 			Rings: s.rings, Storage: storage, Memory: s.memory, IndexBytes: s.memoryLimit / recordIndexDivisor, DiskBytes: n.config.DiskLimit,
-			PackStorage: s.compactor, GetCacheBytes: s.diskCache.GetUsedBytes, Scheduler: s.scheduler,
+			PrepareRetiredRecords: s.prepareRetiredRecords, PackStorage: s.compactor, GetCacheBytes: s.diskCache.GetUsedBytes, Scheduler: s.scheduler,
 			Membership: ingester.Membership{
 				ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay,
 				WritePosition: s.writePosition, AdvanceRingVersion: s.rings.AdvanceRingVersion,

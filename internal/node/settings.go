@@ -36,6 +36,7 @@ func (n *node) loadSettings(ctx context.Context, s *services) error {
 
 // recordSettings must follow the registration, so that a start that is refused changes no setting.
 func (n *node) recordSettings(ctx context.Context, s *services) error {
+	s.tenants.IsFeatureActive = s.versions.IsActive
 	s.tenants.StoredEntries = tenant.StoredEntries{
 		Publish: func(ctx context.Context) error {
 			if n.runningServices.Load() != s {

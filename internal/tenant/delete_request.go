@@ -48,6 +48,8 @@ type DeleteRequest struct {
 	IsIrrevocable bool `json:"irrevocable,omitzero"`
 	// IsProcessed is set when the entries have left the bucket and all disks. It implies IsIrrevocable.
 	IsProcessed bool `json:"processed,omitzero"`
+	// EarlierRetention is the longest retention that was shortened while the request existed, or 0.
+	EarlierRetention Duration `json:"earlier_retention,omitzero"`
 }
 
 func newDeleteRequest(deletion model.Deletion, now time.Time, cancelPeriod time.Duration) DeleteRequest {

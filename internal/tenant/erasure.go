@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/version"
 )
 
 // This file holds what package erasure reads and changes of the delete requests.
@@ -166,7 +167,7 @@ func (s *Store) ReadRemovableDeletions(ctx context.Context, tenant string, now t
 		return nil, nil, err
 	}
 	deletions = append(lifecycle.ListIrrevocableDeletions(), initial.policy.ListDeletions(now)...)
-	return append(deletions, s.GetExpiryDeletions(tenant)...), func(ctx context.Context) error {
+	return append(deletions, s.content.Load().getExpiredEntries(tenant).Deletions...), func(ctx context.Context) error {
 		_, current, err := read(ctx)
 		if err == nil && current != initial {
 			return errors.New("refusing to drop entries: the tenant was resumed, or its retention has changed")
@@ -175,13 +176,40 @@ func (s *Store) ReadRemovableDeletions(ctx context.Context, tenant string, now t
 	}, nil
 }
 
+var earlierRetentionFeature = version.Feature{Name: "the earlier retention of a delete request", Version: 2}
+
+// getRequestRetention returns the longest retention of tenant without a suspension, or 0 if none is recorded.
+func (c *registryContent) getRequestRetention(tenant string) Duration {
+	if c.getOverrides(tenant).Retention == 0 && len(c.getRecordedRetentions()) == 0 {
+		return 0
+	}
+	return max(c.getUnsuspendedRetention(tenant), c.getOverrides(tenant).StreamRetention.longestPeriod)
+}
+
+// recordEarlierRetentions keeps a retention that is shorter in t than in previous from shortening the lifetime of any request: the
+// operator may undo it, and the request must then still reject its entries.
+func (r *Registry) recordEarlierRetentions(t *transaction, previous *registryContent) {
+	for tenant, lifecycle := range t.selectLifecycles(func(DeleteRequest) bool { return true }) {
+		earlier := previous.getRequestRetention(tenant)
+		if t.getRequestRetention(tenant) >= earlier || lifecycle.State == StateDeleted || !r.IsFeatureActive(earlierRetentionFeature) {
+			continue
+		}
+		requests := slices.Clone(lifecycle.DeleteRequests)
+		for index := range requests {
+			requests[index].EarlierRetention = max(requests[index].EarlierRetention, earlier)
+		}
+		t.setLifecycle(tenant, Lifecycle{lifecycle.State, requests})
+	}
+}
+
 // RemoveExpiredRequests forgets the processed requests of tenant whose entries can be neither pushed nor queried any more. That of a
 // deletion of the tenant stays, since it distinguishes the owners of the ID, also in a restore.
 func (r *Registry) RemoveExpiredRequests(ctx context.Context, tenant string, now time.Time) error {
 	removeExpired := func(content *registryContent) (_ Lifecycle, hasExpired bool) {
-		current, lifetime := content.getLifecycle(tenant), content.getRetentionPolicy(tenant).getLongestPeriod()+requestGracePeriod
+		current, retention := content.getLifecycle(tenant), content.getRetentionPolicy(tenant).getLongestPeriod()
 		// The status of a request for old lines stays visible.
 		requests := slices.DeleteFunc(slices.Clone(current.DeleteRequests), func(request DeleteRequest) bool {
+			lifetime := max(retention, time.Duration(request.EarlierRetention)) + requestGracePeriod
 			return request.ID != current.GetTenantDeletionID() && request.IsProcessed && min(now.Sub(request.Created), now.Sub(time.Unix(0, request.End))) > lifetime
 		})
 		return Lifecycle{current.State, requests}, len(requests) < len(current.DeleteRequests)

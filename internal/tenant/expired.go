@@ -37,6 +37,8 @@ type ExpiryReader func(ctx context.Context, namedTenants []string, isSelected fu
 type expiredEntries struct {
 	// Deletions is in ascending order of ArrivalEnd.
 	Deletions model.Deletions `json:"deletions,omitempty"`
+	// Unchecked follows Deletions in that order. It is explained in expiry_repair.go.
+	Unchecked model.Deletions `json:"unchecked,omitempty"`
 	// MinVersion is the least model.Expiry.SettingsVersion that may still become a deletion. A longer retention has followed each
 	// earlier expiry, so its range may have unexpired entries.
 	MinVersion uint64 `json:"min_version"`
@@ -53,7 +55,17 @@ func (c *registryContent) getExpiredEntries(tenant string) expiredEntries {
 // GetExpiryDeletions returns, as last read, the deletions from which a push must exempt its entries. The caller gets the
 // retention first.
 func (r *Registry) GetExpiryDeletions(tenant string) model.Deletions {
-	return r.content.Load().getExpiredEntries(tenant).Deletions
+	expired := r.content.Load().getExpiredEntries(tenant)
+	return append(slices.Clip(expired.Deletions), expired.Unchecked...)
+}
+
+// appendDeletion raises the ArrivalEnd of added to keep the order of e.Deletions, which it replaces.
+func (e *expiredEntries) appendDeletion(added model.Deletion) {
+	added.ArrivalEnd = max(added.ArrivalEnd, e.Deletions.GetLastArrivalEnd()+1)
+	e.Deletions = append(slices.DeleteFunc(slices.Clone(e.Deletions), func(earlier model.Deletion) bool {
+		return earlier.HasSameSelectors(added) && added.TimeRange.ContainsRange(earlier.TimeRange)
+	}), added)
+	e.Deletions, e.Unchecked = e.Deletions[max(0, len(e.Deletions)-model.MaxExpiries):], nil
 }
 
 // tenantSet has an element for defaultTenantKey, and one for each tenant whose membership differs from that.
@@ -144,11 +156,11 @@ func (r *Registry) runReading(ctx context.Context, reading *expiryReading) (err 
 	return err
 }
 
-// addExpiryDeletions adds each of deletions that belongs to a new one of expiries, and makes all of those old. The deletions of
-// stream retentions cover all arrivals until now.
+// addExpiryDeletions is appendNewDeletions that also makes all of expiries old.
 func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry, deletions model.Deletions, now time.Time) {
-	previous := t.getExpiredEntries(tenant)
-	next := expiredEntries{Deletions: slices.Clone(previous.Deletions), MinVersion: max(previous.MinVersion, t.root.Version+1)}
+	t.appendNewDeletions(tenant, expiries, deletions, now)
+	next := t.getExpiredEntries(tenant)
+	next.MinVersion, next.UnknownEnd, next.Shortening = max(next.MinVersion, t.root.Version+1), 0, shortening{}
 	for _, expiry := range expiries {
 		if end, isUnknown := expiry.GetUnknownEnd(); isUnknown {
 			next.UnknownEnd = end
@@ -157,7 +169,13 @@ func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry,
 		// A restored manifest may be newer than the settings.
 		next.MinVersion = max(next.MinVersion, expiry.SettingsVersion+1)
 	}
-	newDeletions := t.listNewDeletions(tenant, expiries)
+	t.editPage(getPageIndex(tenant)).Expired[tenant] = next
+}
+
+// appendNewDeletions adds each of deletions that belongs to a new one of expiries. The deletions of stream retentions cover all
+// arrivals until now.
+func (t *transaction) appendNewDeletions(tenant string, expiries []model.Expiry, deletions model.Deletions, now time.Time) {
+	next, newDeletions := t.getExpiredEntries(tenant), t.listNewDeletions(tenant, expiries)
 	for _, added := range deletions {
 		if !slices.ContainsFunc(newDeletions, added.HasSameSelectors) {
 			continue
@@ -166,15 +184,9 @@ func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry,
 			// A distributor of the previous release accepts the entries that a stream retention hides.
 			added.ArrivalEnd = max(added.ArrivalEnd, now.UnixMicro())
 		}
-		if count := len(next.Deletions); count > 0 {
-			added.ArrivalEnd = max(added.ArrivalEnd, next.Deletions[count-1].ArrivalEnd+1)
-		}
-		next.Deletions = append(slices.DeleteFunc(next.Deletions, func(earlier model.Deletion) bool {
-			return earlier.HasSameSelectors(added) && added.TimeRange.ContainsRange(earlier.TimeRange)
-		}), added)
+		next.appendDeletion(added)
+		t.editPage(getPageIndex(tenant)).Expired[tenant] = next
 	}
-	next.Deletions = next.Deletions[max(0, len(next.Deletions)-model.MaxExpiries):]
-	t.editPage(getPageIndex(tenant)).Expired[tenant] = next
 }
 
 // waitUntilExpiryIsAllowed returns nil once the settings, which the caller has just read, have no hold for tenant.

@@ -178,3 +178,25 @@ func TestExpiryAfterTheRemovalOfAHoldIsRead(t *testing.T) {
 		s.lengthenAndCheck(t, late)
 	})
 }
+
+func TestDeletionThatPrecedesALateCopyOutlastsALongerRetention(t *testing.T) {
+	s, recorded := newExpiryStore(t), newExpiryDeletion(100, 1000)
+	s.recordExpiry(recorded)
+	s.readExpiries = newAcmeExpiryReader(s.expiries...)
+	requireNoError(t, s.HideLateCopies(t.Context(), []string{"acme"}))
+	version := s.GetVersion()
+	s.StoredEntries.FindHarmlessCutoff = func(context.Context, string, model.Deletion) (int64, error) { return 49, nil }
+	requireNoError(t, s.HideLateCopies(t.Context(), []string{"acme"}))
+	checkEqual(t, version, s.GetVersion())
+	s.lengthenAndCheck(t, recorded, newExpiryDeletion(49, 1001))
+}
+
+// The range of the expiry may have imports that are not exempt from its deletion.
+func TestLateCopyAddsNoDeletionAfterAConcurrentLongerRetention(t *testing.T) {
+	s := newExpiryStore(t)
+	s.recordExpiry(newExpiryDeletion(100, 1000))
+	s.readExpiries = newAcmeExpiryReader(s.expiries...)
+	s.StoredEntries.Publish = func(context.Context) error { return setAcmeRetention(newTestStore(t, s.bucket, ""), 2*time.Hour) }
+	requireNoError(t, s.HideLateCopies(t.Context(), []string{"acme"}))
+	checkEqual(t, 0, len(s.GetExpiryDeletions("acme")))
+}

@@ -80,6 +80,49 @@ func (r *Registry) checkExpiries(ctx context.Context, expiries map[string][]mode
 	})
 }
 
+// HideLateCopies precedes the storing of entries of tenants that may be copies of expired ones. Once they are stored, checkExpiries
+// would take them for entries that no expiry has reached. So it adds the deletions now, and leaves the expiries new.
+//
+// It needs no hold. While an expiry is new, the retention hides everything that its deletion selects, and pushes reject that.
+func (r *Registry) HideLateCopies(ctx context.Context, tenants []string) error {
+	if r.readExpiries == nil || len(tenants) == 0 {
+		return nil
+	}
+	if err := r.lengtheningLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.lengtheningLock.Release(1)
+	expiries, err := r.readExpiries(ctx, tenants, func(string) bool { return true })
+	if err == nil {
+		err = r.Refresh(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// The retention may not hide the range of an expiry under clocks that were ahead.
+	maxArrivalEnd := r.getTime().Add(2 * model.ExpiryArrivalMargin).UnixMicro()
+	for tenant := range expiries {
+		existing := r.content.Load().getExpiredEntries(tenant).Deletions
+		expiries[tenant] = slices.DeleteFunc(slices.Clone(expiries[tenant]), func(expiry model.Expiry) bool {
+			return expiry.Deletion.ArrivalEnd > maxArrivalEnd || slices.ContainsFunc(existing, func(deletion model.Deletion) bool {
+				return deletion.HasSameSelectors(expiry.Deletion) && deletion.ArrivalEnd >= expiry.Deletion.ArrivalEnd &&
+					deletion.TimeRange.ContainsRange(expiry.Deletion.TimeRange)
+			})
+		})
+	}
+	deletions, err := r.checkExpiries(ctx, expiries)
+	if err != nil || len(deletions) == 0 {
+		return err
+	}
+	now := r.getTime()
+	return r.update(ctx, func(t *transaction) error {
+		for tenant := range deletions {
+			t.appendNewDeletions(tenant, expiries[tenant], deletions[tenant], now)
+		}
+		return nil
+	})
+}
+
 // retryPublication calls Publish until it succeeds or ctx ends. It fails while the replicas catch up after a restart.
 func (r *Registry) retryPublication(ctx context.Context) error {
 	backoff := wait.Backoff{Min: minPublicationDelay, Max: maxPublicationDelay}

@@ -1,28 +1,37 @@
 package tenant
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/knownbug"
+	"ringlog/internal/version"
 )
+
+func isAnyFeatureActive(version.Feature) bool { return true }
 
 func TestDeleteRequestOutlastsATemporaryShorterRetention(t *testing.T) {
 	const day = 24 * time.Hour
-	store, now := newTestStore(t, buckettest.NewMemory(), ""), requestTime.Add(3*day)
-	requireNoError(t, setAcmeRetention(store, 30*day))
-	addOpenEndedRequest(t, store, 0)
-	requireNoError(t, store.FinishErasure(t.Context(), startErasure(t, store, 2*defaultCancelPeriod)))
-	checkEqual(t, 1, len(store.GetRejectingDeletions("acme", now)))
-	requireNoError(t, setAcmeRetention(store, day))
-	requireNoError(t, store.RemoveExpiredRequests(t.Context(), "acme", now))
-	requireNoError(t, setAcmeRetention(store, 30*day))
-	knownbug.Expect(t, "A temporary shorter retention forgets delete requests", func() error {
-		if len(store.GetRejectingDeletions("acme", now)) == 0 {
-			return errors.New("no deletion rejects a resend of the erased entries, which are within the retention")
-		}
-		return nil
-	})
+	for name, setRetention := range map[string]func(*Store, time.Duration) error{
+		"override": setAcmeRetention,
+		"file": func(store *Store, retention time.Duration) error {
+			requireNoError(t, store.applyFile([]byte("limits: {retention: "+Duration(retention).String()+"}")))
+			return store.ApplyRetentions(t.Context(), true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, now := newTestStore(t, buckettest.NewMemory(), ""), requestTime.Add(10*day)
+			store.IsFeatureActive = isAnyFeatureActive
+			requireNoError(t, setRetention(store, 30*day))
+			addOpenEndedRequest(t, store, 0)
+			requireNoError(t, store.FinishErasure(t.Context(), startErasure(t, store, 2*defaultCancelPeriod)))
+			for _, retention := range []time.Duration{7 * day, day, 30 * day} {
+				requireNoError(t, setRetention(store, retention))
+				requireNoError(t, store.RemoveExpiredRequests(t.Context(), "acme", now))
+			}
+			checkEqual(t, 1, len(store.GetRejectingDeletions("acme", now)))
+			requireNoError(t, store.RemoveExpiredRequests(t.Context(), "acme", requestTime.Add(32*day)))
+			checkEqual(t, 0, len(store.GetRejectingDeletions("acme", now)))
+		})
+	}
 }

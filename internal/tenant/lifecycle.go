@@ -123,8 +123,9 @@ func (t *transaction) hideEarlierArrivals(tenant string, now time.Time) {
 	expired.Deletions = model.Deletions{{
 		Query:      model.AllStreamsQuery,
 		TimeRange:  model.TimeRange{Min: model.AllTime.Min, Max: now.Add(futureTimestampBound).UnixNano()},
-		ArrivalEnd: max(now.Add(model.ExpiryArrivalMargin).UnixMicro(), expired.Deletions.GetLastArrivalEnd()+1),
+		ArrivalEnd: max(now.Add(model.ExpiryArrivalMargin).UnixMicro(), expired.Deletions.GetLastArrivalEnd()+1, expired.Unchecked.GetLastArrivalEnd()+1),
 	}}
+	expired.Unchecked = nil
 	t.editPage(getPageIndex(tenant)).Expired[tenant] = expired
 }
 

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 const maxConcurrentRequests = 16
@@ -34,6 +35,8 @@ type Registry struct {
 	// CheckConversion, unless it is nil, may refuse a change that would convert settings of an earlier release, whose nodes could
 	// not read the result. storedFormat is 0 if no object shows the format.
 	CheckConversion func(storedFormat int) error
+	// IsFeatureActive may be set to version.Gate.IsActive before the first change. By default, no feature is active.
+	IsFeatureActive func(version.Feature) bool
 
 	bucket bucket.Bucket
 	root   document.VersionedWithPayload[root, header]
@@ -67,6 +70,7 @@ type registryContent struct {
 // NewRegistry returns the registry in store.
 func NewRegistry(store bucket.Bucket) *Registry {
 	r := &Registry{
+		IsFeatureActive: func(version.Feature) bool { return false },
 		bucket:          store,
 		root:            newRootDocument(store),
 		updateLock:      semaphore.NewWeighted(1),

@@ -100,7 +100,7 @@ func (r *Registry) holdExpiriesInRepair(ctx context.Context, stored document.Sna
 	return r.root.Write(ctx, stored, next)
 }
 
-// keepExpiriesInRepair adds the deletions of the recorded expiries to t, whose suspension lengthens every retention.
+// keepExpiriesInRepair adds the unchecked deletions of the recorded expiries to t, whose suspension lengthens every retention.
 func (r *Registry) keepExpiriesInRepair(ctx context.Context, t *transaction, version uint64) error {
 	if r.readExpiries != nil {
 		byTenant, err := r.readExpiries(ctx, nil, func(string) bool { return true })
@@ -123,8 +123,7 @@ func (r *Registry) keepExpiriesInRepair(ctx context.Context, t *transaction, ver
 				_, isUnknown := expiry.GetUnknownEnd()
 				return isUnknown
 			})
-			// The imports since a lost deletion are exempt only from the recorded ArrivalEnd.
-			t.addExpiryDeletions(tenant, recorded, deletions[tenant], time.Time{})
+			r.addUncheckedDeletions(t, tenant, recorded, deletions[tenant])
 		}
 	}
 	t.root.Value.MinExpiryVersion = version + 1

@@ -209,6 +209,10 @@ func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
 	if err != nil {
 		return err
 	}
+	// After a failure, runDeletionChecker repeats and reports it.
+	if s.Refresh(ctx) == nil {
+		_ = s.finishUncheckedDeletions(ctx)
+	}
 	err = s.update(ctx, func(t *transaction) error {
 		before := t.registryContent
 		isAltered := t.root.Value.Suspension != "" || !maps.Equal(t.getRecordedRetentions(), configured)

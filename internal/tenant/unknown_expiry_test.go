@@ -72,6 +72,7 @@ func TestRepairKeepsTheDeletionsOfExpiriesAndAddsRecordedOnes(t *testing.T) {
 	s.recordExpiry(second)
 	requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
 	repairer := NewRegistry(s.bucket)
+	repairer.IsFeatureActive = isAnyFeatureActive
 	repairer.SetExpiryReader(newAcmeExpiryReader(model.NewUnknownExpiry(model.UnboundedEnd), s.expiries[0]), newEmptyStoredEntries())
 	requireNoError(t, repairer.RepairSettings(t.Context(), true))
 	checkEqual(t, model.Deletions{first, second}, repairer.GetExpiryDeletions("acme"))
@@ -82,6 +83,7 @@ func TestRepairAddsNoDeletionIfTheSearchOfStoredEntriesFails(t *testing.T) {
 	s.recordExpiry(newExpiryDeletion(100, 1000))
 	requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
 	repairer := NewRegistry(s.bucket)
+	repairer.IsFeatureActive = isAnyFeatureActive
 	repairer.SetExpiryReader(newAcmeExpiryReader(s.expiries...), StoredEntries{
 		FindHarmlessCutoff: func(context.Context, string, model.Deletion) (int64, error) { return 0, os.ErrNotExist },
 	})
@@ -96,6 +98,7 @@ func TestRepairOfAPageStopsExpiriesWhileItReadsThem(t *testing.T) {
 		s.lengthenAndCheck(t, expected)
 		requireNoError(t, s.bucket.Delete(t.Context(), s.content.Load().root.Value.Pages[getPageIndex("acme")].Key))
 		repairer := NewRegistry(s.bucket)
+		repairer.IsFeatureActive = isAnyFeatureActive
 		repairer.SetExpiryReader(func(ctx context.Context, _ []string, _ func(string) bool) (map[string][]model.Expiry, error) {
 			_, err := s.ReadRetention(ctx, "acme")
 			requireError(t, err, status.Unavailable, "unfinished")
@@ -105,5 +108,36 @@ func TestRepairOfAPageStopsExpiriesWhileItReadsThem(t *testing.T) {
 		checkEqual(t, model.Deletions{expected}, repairer.GetExpiryDeletions("acme"))
 		_, err := s.ReadRetention(t.Context(), "acme")
 		requireNoError(t, err)
+	})
+}
+
+func TestDeletionOfARepairAppliesOnlyAfterAPublicationAndASearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, recorded := newExpiryStore(t), newExpiryDeletion(100, 1000)
+		s.recordExpiry(recorded)
+		requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
+		repairer := NewRegistry(s.bucket)
+		repairer.IsFeatureActive = isAnyFeatureActive
+		repairer.SetExpiryReader(newAcmeExpiryReader(s.expiries...), newEmptyStoredEntries())
+		requireNoError(t, repairer.RepairSettings(t.Context(), true))
+
+		catchUpEnd := time.Now().Add(5 * expiryCheckTimeout)
+		s.StoredEntries.Publish = func(context.Context) error {
+			if time.Now().Before(catchUpEnd) {
+				return os.ErrDeadlineExceeded
+			}
+			return nil
+		}
+		s.StoredEntries.FindHarmlessCutoff = func(context.Context, string, model.Deletion) (int64, error) { return 49, nil }
+		go func() { _ = s.Run(t.Context(), new(fakeCluster)) }()
+		requireNoError(t, s.ApplyRetentions(t.Context(), true))
+		removable, _, err := s.ReadRemovableDeletions(t.Context(), "acme", time.Now())
+		requireNoError(t, err)
+		checkEqual(t, 0, len(removable)+len(s.GetDeletions("acme", time.Now)))
+		checkEqual(t, model.Deletions{recorded}, s.GetExpiryDeletions("acme"))
+
+		time.Sleep(time.Until(catchUpEnd) + 2*recordReportInterval)
+		expected := model.Deletions{newExpiryDeletion(49, 1000)}
+		checkEqual(t, []model.Deletions{expected, expected}, []model.Deletions{s.GetDeletions("acme", time.Now), s.GetExpiryDeletions("acme")})
 	})
 }

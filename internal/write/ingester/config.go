@@ -43,6 +43,8 @@ type Config struct {
 	Membership   Membership
 	// CheckNodeFault returns the node's local fault other than one of Disk, such as a wrong clock. It is optional.
 	CheckNodeFault func() error
+	// PrepareRetiredRecords precedes the upload of records whose partition the ring no longer lists. It is optional.
+	PrepareRetiredRecords func(ctx context.Context, records []*replica.Record)
 	// PackStorage is required by Policy.PackAge.
 	PackStorage PackStorage
 	// Scheduler is as in quorum.Server.

@@ -61,6 +61,14 @@ func (p *partition) announcePublication(ctx context.Context, publishError error)
 	return cmp.Or(config.Membership.AdvanceRingVersion(ctx), publishError)
 }
 
+// prepareRetiredRecords does nothing for a listed partition. The other replicas of a retired one have usually published records long ago.
+func (p *partition) prepareRetiredRecords(ctx context.Context, records []*replica.Record) {
+	config := &p.ingester.config
+	if _, isListed := config.Rings.Current().GetPartition(p.members.ID); !isListed && config.PrepareRetiredRecords != nil {
+		config.PrepareRetiredRecords(ctx, records)
+	}
+}
+
 // HasRetiredData reports whether the node holds unpublished data of a partition that its ring does not list.
 func (i *Ingester) HasRetiredData() bool {
 	current := i.view.Load()

@@ -1,11 +1,18 @@
-# A longer retention returns a copy of expired lines that arrived before it (open)
+# A longer retention returned a copy of expired lines that arrived before it
 
 **Found by** an independent tester (a model), reviewing a fix. A removed node returned, or `admin rebuild` listed replaced objects, between an
 expiry and a longer retention. The expired lines were visible again.
 
-**Cause.** The copy is a stored entry, so the deletion of the expiry ends before it.
+**Cause.** The copy is a stored entry, so the deletion of the expiry ends before it. Once it is stored, neither timestamp nor arrival distinguishes
+it from a line that no expiry has reached.
 
-**Not fixed.** Neither timestamp nor arrival distinguishes the copy from a line that no expiry has reached, and deleting that would lose
-data. A fix needs a stored record of which entries were removed. The returned lines are within the new retention.
+**Fix.** The deletion is now added before the copy is stored: before the rebuild of a manifest, and before a node uploads records of a retired
+partition that have passed a retention. It uses the publication and the search of a longer retention, and so selects no stored line.
 
-**Test.** `TestCopyOfExpiredLinesThatPrecedesALongerRetentionStaysHidden`, expected to fail.
+**Cost.** For a tenant with an expiry, both first flush the cluster, which delays them by up to a minute. If the returning node has the only copy
+of a lost partition, its lines before the cutoff of that expiry stay hidden; they are past the retention in effect.
+
+**Remains.** A paused upload of a listed partition, and the objects that a rebuilt ledger publishes again, cannot be told from a first publication.
+
+**Tests.** `TestCopyOfExpiredLinesThatPrecedesALongerRetentionStaysHidden`, `TestNodeThatReturnsBeforeALongerRetentionBringsBackNoExpiredLine`,
+`TestLateCopyAddsNoDeletionAfterAConcurrentLongerRetention`.

@@ -10,7 +10,7 @@ the imports that the lost deletion had exempted would get another identity, so t
 
 **Cost.** The repair reads objects before each cutoff, for up to 45 s. A stored copy of expired lines returns.
 
-**Remains** (by reading). The repair cannot flush, so it misses lines that are unpublished since before the expiry. A resent import is still
+**Remains** (by reading). The search missed [unpublished lines](repair-deleted-unpublished-lines.md). A resent import is still
 doubled if the search gives another cutoff than the lost page had, as when the spared lines were deleted meanwhile.
 
 **Tests.** `TestRepairOfTheSettingsKeepsLinesBeforeTheCutoffOfAnExpiry`, `TestRepairAddsNoDeletionIfTheSearchOfStoredEntriesFails`.

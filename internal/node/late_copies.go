@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"ringlog/internal/replica"
+	"ringlog/internal/tenant"
+	"ringlog/internal/wait"
+)
+
+const (
+	// lateCopyTimeout bounds how long hideLateCopies delays a rebuild or a flush.
+	lateCopyTimeout = time.Minute
+	// startPollInterval is the delay before hideLateCopies tries again on a node that has not started.
+	startPollInterval = 100 * time.Millisecond
+)
+
+// hideLateCopies only logs a failure of tenant.Registry.HideLateCopies, since the caller may have the only copy of unexpired entries.
+func (s *services) hideLateCopies(ctx context.Context, tenantIDs []string) {
+	ctx, cancel := context.WithTimeout(ctx, lateCopyTimeout)
+	defer cancel()
+	err := s.tenants.HideLateCopies(ctx, tenantIDs)
+	for errors.Is(err, tenant.ErrNotStarted) && wait.Sleep(ctx, startPollInterval) {
+		err = s.tenants.HideLateCopies(ctx, tenantIDs)
+	}
+	if err != nil {
+		s.logger.Warn("copies of expired lines may be stored again; run 'ringlog admin compact' before a retention is lengthened",
+			"tenant_count", len(tenantIDs), "error", err)
+	}
+}
+
+// prepareRetiredRecords calls hideLateCopies for the tenants of which records may have an expired entry.
+func (s *services) prepareRetiredRecords(ctx context.Context, records []*replica.Record) {
+	_ = s.tenants.Refresh(ctx) // A paused node may lack a shorter retention. Without the bucket, the upload fails too.
+	minTimestamps := map[string]int64{}
+	for _, record := range records {
+		if previous, exists := minTimestamps[record.Tenant]; !exists || record.TimeRange.Min < previous {
+			minTimestamps[record.Tenant] = record.TimeRange.Min
+		}
+	}
+	now := s.clock.Now()
+	maps.DeleteFunc(minTimestamps, func(tenantID string, minTimestamp int64) bool {
+		return minTimestamp >= now.Add(-s.tenants.GetShortestRetention(tenantID)).UnixNano()
+	})
+	s.hideLateCopies(ctx, slices.Collect(maps.Keys(minTimestamps)))
+}
