@@ -53,7 +53,7 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 // countUndecoded counts the estimated size of a push that ends with result before it is decoded.
 func (d *Distributor) countUndecoded(j *pushJob, result outcome) {
 	rawBytes := j.estimateRawBytes()
-	d.countBytes(j.state, result, rawBytes)
+	d.countBytes(j, result, rawBytes)
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
 		limiter.Offer(rawBytes)
 		d.queueRenewalIfDue(j.state)
@@ -133,7 +133,7 @@ func (d *Distributor) refuseOverload(j *pushJob, burst admission.Burst) error {
 		d.countUndecoded(j, outcomeFailed)
 	default:
 		// The resend is not counted twice, or it would put the tenant above its baseline.
-		d.countBytes(j.state, outcomeFailed, j.estimateRawBytes())
+		d.countBytes(j, outcomeFailed, j.estimateRawBytes())
 	}
 	return errOverloaded
 }
@@ -147,7 +147,7 @@ func (d *Distributor) admit(j *pushJob, rawBytes int64) (isAboveBaseline bool, e
 			j.admittedBytes = rawBytes
 			j.isAdmitted, j.hasEntries = true, true
 		} else {
-			d.countBytes(j.state, outcomeRateLimited, rawBytes)
+			d.countBytes(j, outcomeRateLimited, rawBytes)
 		}
 		limiter.Offer(rawBytes)
 		d.queueRenewalIfDue(j.state)

@@ -169,6 +169,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 		// The version.Gate of a new node is raised only after its first ring is published.
 		UsesEarlierIdentity: d.config.Rings.Current().GetClusterVersion() < push.IdentityFeature.Version,
 	}, batching: request.Batching}
+	defer func() { d.countRefusedBytes(j, err) }()
 	burst, err := d.checkRate(j)
 	if err != nil {
 		return push.Rejection{}, err
@@ -260,6 +261,8 @@ type pushJob struct {
 	// isAdmitted is set once this node may have stored entries. It has then charged admittedBytes.
 	isAdmitted    bool
 	admittedBytes int64
+	// refusedBytes is the size of what the last attempt has refused for its rate or its content.
+	refusedBytes int64
 	// hasEntries is set once this node or a distributor has admitted valid entries.
 	hasEntries bool
 }

@@ -38,9 +38,10 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 	}
 	remote := forwardResponse{Code: status.Unavailable}
 	var localError error
+	senderCountsRefusals := d.config.Rings.Current().GetClusterVersion() >= refusedBytesFeature.Version
 	rejection, err := peer.Call(ctx, d.config.Peers, request, func(ctx context.Context, index int) (rejection push.Rejection, _ error) {
 		if index == 0 {
-			remote = d.callDistributor(ctx, nextHop, target, j)
+			remote = d.callDistributor(ctx, nextHop, target, j, senderCountsRefusals)
 			return remote.getResult()
 		}
 		d.metrics.hedges.Inc()
@@ -60,6 +61,14 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 	case isRateLimited(localError) && remote.IsDeclined:
 		err = localError
 	}
+	switch {
+	case !senderCountsRefusals && !remote.IsDeclined:
+		j.refusedBytes = 0 // target may have counted them, also if its response is missing.
+	case err == nil:
+		j.refusedBytes = rejection.RawBytes
+	case status.GetCode(err) == remote.Code:
+		j.refusedBytes = remote.RefusedBytes
+	}
 	return rejection, err
 }
 
@@ -72,11 +81,13 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 
 // callDistributor forwards the push, and adopts what the response says about the tenant. This node can then refuse the
 // tenant's next pushes, or treat them as a burst, without forwarding them.
-func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model.Peer, j *pushJob) (response forwardResponse) {
+func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model.Peer, j *pushJob, senderCountsRefusals bool,
+) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
 		SettingsVersion: j.settingsVersion, Batching: j.batching, Mapping: j.request.Mapping,
 		UsesCurrentIdentity: !j.request.UsesEarlierIdentity, FirstArrival: j.firstArrival, Report: d.getForwardedReport(j.state),
+		SenderCountsRefusals: senderCountsRefusals,
 	})
 	var payload []byte
 	if err == nil {
@@ -150,6 +161,11 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 		IsTenantWaiting: j.state.isWaiting.Load(), Items: []byte(rejection.Items), UntimedHash: getUntimedHash(err),
 	}
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { response.Limiter = new(limiter.GetState()) })
+	if header.SenderCountsRefusals {
+		response.RefusedBytes = j.refusedBytes
+	} else {
+		d.countRefusedBytes(j, err)
+	}
 	if err != nil {
 		response.Code = status.GetCode(err)
 		response.Message = err.Error()

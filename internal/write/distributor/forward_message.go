@@ -30,9 +30,15 @@ type forwardHeader struct {
 	FirstArrival        int64 `cbor:"11,keyasint,omitempty" since:"2"`
 	// Report is the sender's admission.Limiter.GetEmptyReport, unless that is zero. It requires forwardedReportFeature.
 	Report *admission.Report `cbor:"12,keyasint,omitempty" since:"2"`
+	// SenderCountsRefusals makes the receiver report forwardResponse.RefusedBytes instead of adding them to the usage, since the
+	// sender may make a second attempt. It requires refusedBytesFeature.
+	SenderCountsRefusals bool `cbor:"13,keyasint,omitempty" since:"2"`
 }
 
-var forwardedReportFeature = version.Feature{Name: "the used allowance in a forwarded push", Version: 2}
+var (
+	forwardedReportFeature = version.Feature{Name: "the used allowance in a forwarded push", Version: 2}
+	refusedBytesFeature    = version.Feature{Name: "the refused bytes in the response to a forwarded push", Version: 2}
+)
 
 // forwardResponse carries errors itself, which separates them from the transport's.
 type forwardResponse struct {
@@ -53,6 +59,8 @@ type forwardResponse struct {
 	Items []byte `cbor:"11,keyasint,omitempty"`
 	// UntimedHash is that of an unresolvedArrivalError.
 	UntimedHash uint64 `cbor:"12,keyasint,omitempty" since:"2"`
+	// RefusedBytes is pushJob.refusedBytes.
+	RefusedBytes int64 `cbor:"13,keyasint,omitempty" since:"2"`
 }
 
 func (r *forwardResponse) getResult() (push.Rejection, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ringlog/internal/status"
 	"ringlog/internal/write/admission"
 )
 
@@ -87,11 +88,19 @@ func describeResult(err error) string {
 	return "success"
 }
 
-func (d *Distributor) countBytes(state *tenantState, result outcome, byteCount int64) {
-	state.byteCounts[result].Add(byteCount)
+// countBytes counts one attempt at j in the metrics.
+func (d *Distributor) countBytes(j *pushJob, result outcome, byteCount int64) {
+	j.state.byteCounts[result].Add(byteCount)
 	d.metrics.bytes[result].Add(float64(byteCount))
-	if byteCount > 0 && (result == outcomeRateLimited || result == outcomeInvalid) && d.config.CountRefusedBytes != nil {
-		d.config.CountRefusedBytes(state.id, byteCount)
+	if result == outcomeRateLimited || result == outcomeInvalid {
+		j.refusedBytes = byteCount
+	}
+}
+
+// countRefusedBytes counts the result of j in the usage. One node calls it for each push of a client.
+func (d *Distributor) countRefusedBytes(j *pushJob, err error) {
+	if (err == nil || isFinal(status.GetCode(err))) && j.refusedBytes > 0 && d.config.CountRefusedBytes != nil {
+		d.config.CountRefusedBytes(j.state.id, j.refusedBytes)
 	}
 }
 

@@ -34,20 +34,20 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	}
 	if err != nil {
 		if isPermanent(status.GetCode(err)) {
-			d.countBytes(j.state, outcomeInvalid, j.bodyBytes)
+			d.countBytes(j, outcomeInvalid, j.bodyBytes)
 		}
 		return push.Rejection{}, err
 	}
 	defer encoded.release()
 
 	if err := d.appendRecords(ctx, encoded.records); err != nil {
-		d.countBytes(j.state, outcomeFailed, j.admittedBytes)
+		d.countBytes(j, outcomeFailed, j.admittedBytes)
 		d.refund(j)
 		return push.Rejection{}, err
 	}
-	d.countBytes(j.state, outcomeAccepted, j.admittedBytes)
+	d.countBytes(j, outcomeAccepted, j.admittedBytes)
 	d.metrics.acceptedEntries.Add(float64(encoded.entryCount))
-	d.countBytes(j.state, outcomeInvalid, encoded.rejection.RawBytes)
+	d.countBytes(j, outcomeInvalid, encoded.rejection.RawBytes)
 	d.metrics.rejectedEntries.Add(float64(encoded.rejection.EntryCount))
 	return encoded.rejection, nil
 }
