@@ -95,10 +95,12 @@ func (r *Replica) detectRollback(observed GenerationPosition) {
 	}
 }
 
+func (r *Replica) hasAllNoticesOf(p *peer) bool { return len(r.selectUnknown(p.summary.Notices)) == 0 }
+
 // selectUncopied returns those of the IDs target, which p has held, that this replica has in no form.
 func (r *Replica) selectUncopied(p *peer, target model.IDSet) model.IDSet {
 	missing := r.selectUnknown(target)
-	if len(r.selectUnknown(p.summary.Notices)) == 0 {
+	if r.hasAllNoticesOf(p) {
 		// A notice from scanBucket has no Covers, but its object holds those records too.
 		missing = missing.Subtract(p.summary.Covered)
 	}

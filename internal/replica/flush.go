@@ -71,7 +71,10 @@ func (r *Replica) listFlushCandidates(now time.Time) flushCandidates {
 		if !p.isConnected(now) {
 			continue
 		}
-		candidates.available = candidates.available.Subtract(p.summary.Covered)
+		// A notice from scanBucket has no Covers, and the peer's version does not replace it. Its records are flushed again.
+		if !r.hasAllNoticesOf(p) {
+			candidates.available = candidates.available.Subtract(p.summary.Covered)
+		}
 		candidates.requested = candidates.requested.Union(p.summary.Flush.Requested)
 		if p.summary.Flush.IsFailing {
 			continue

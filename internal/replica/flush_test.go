@@ -161,3 +161,22 @@ func TestPeerWithAFullDiskDoesNotBlockPublishing(t *testing.T) {
 		t.Error("rank 1 has not published its notices")
 	}
 }
+
+func TestFlushFinishesIfAScanOfTheBucketFindsTheObjectBeforeItsNotice(t *testing.T) {
+	p := newTestPartition(t)
+	p.appendRecord(allRanks...)
+	scanner := p.nodes[2]
+	scanner.isStopped = true
+	p.runFor(testPolicy.FlushAge + time.Second)
+	scanner.isStopped = false
+	scanner.scanBucket(p.now)
+	p.runEvents()
+	p.requireHoldings([]int{2}, 1, 1)
+
+	isFlushed := false
+	scanner.RequestFlush(func() { isFlushed = true })
+	p.runFor(2 * peerTimeout)
+	if !isFlushed {
+		t.Error("the flush waits for a notice whose ID the replica already holds")
+	}
+}
