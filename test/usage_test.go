@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -118,7 +119,27 @@ func TestUsageSurvivesTheRebuildOfALostManifest(t *testing.T) {
 	requireNoError(t, cluster.openBucket(t).Delete(t.Context(), "manifests/acme"))
 	cluster.runAdmin(t, "rebuild", "manifests/acme", "--confirm").requireExit(0)
 	pushLine("later")
-	cluster.requireUsage(t, map[string]usage.Row{"acme": {IngestedBytes: int64(len("sampled" + "published" + "later"))}})
+	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime.AddDate(0, 0, -5), "backdated"))
+	cluster.requireUsage(t, map[string]usage.Row{"acme": {IngestedBytes: int64(len("sampled" + "published" + "later" + "backdated"))}})
+}
+
+func TestRefusedBytesSurviveACrashOfTheirNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	const body = "malformed"
+	cluster.getClient(t, 0, "acme").sendJSONPush([]byte(body)).requireStatus(http.StatusBadRequest)
+	node := cluster.Nodes[0]
+	waitUntil(t, "the node has written its counters", func() bool {
+		// The pattern excludes the suffix ".tmp".
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "usage-counters", "*[^p]"))
+		return err == nil && len(paths) > 0
+	})
+	node.Kill()
+	restartProcesses(t, node)
+	waitUntil(t, "the usage has the refused bytes", func() bool {
+		sums, _ := sumUsage(decodeOutput[[]usage.Row](cluster.runAdminUntilSuccess(t, "usage", "--json")))
+		return sums["acme"].RefusedBytes == int64(len(body))
+	})
 }
 
 func TestUsageSurvivesAStopAndARestore(t *testing.T) {
@@ -129,7 +150,7 @@ func TestUsageSurvivesAStopAndARestore(t *testing.T) {
 	body := encodeJSONPush(newStream(labels{"app": "a"}, baseTime, "0123456789"))
 	client.sendJSONPush(body).requireStatus(http.StatusNoContent)
 	client.sendJSONPush(encodeJSONPush(newStream(labels{"app": "a"}, baseTime, strings.Repeat("x", 30)))).requireStatus(http.StatusBadRequest)
-	expected := usage.Row{IngestedBytes: 10}
+	expected := usage.Row{IngestedBytes: 10, RefusedBytes: 30}
 	for node := range cluster.Nodes {
 		expected.ScannedBytes += decodeData[struct {
 			Stats struct {
@@ -144,8 +165,6 @@ func TestUsageSurvivesAStopAndARestore(t *testing.T) {
 	var own struct{ Days []usage.Row }
 	requireNoError(t, json.Unmarshal(ownUsage, &own))
 	sums, _ := sumUsage(own.Days)
-	// Each node that processes a hedged push counts its refusal.
-	expected.RefusedBytes = min(max(sums["acme"].RefusedBytes, 30), 60)
 	requireEqual(t, map[string]usage.Row{"acme": expected}, sums)
 	if expected.ScannedBytes == 0 || strings.Contains(string(ownUsage), "receiver") {
 		t.Errorf("expected scanned bytes and no URL of the operator, actual %s", ownUsage)

@@ -262,7 +262,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion,
 		RaiseMark: s.rings.AdvanceRingVersion, Peers: s.recent, ListRingPartitions: ring.NewPartitionLister(s.bucket),
 	})
-	s.usage = s.newUsageService()
+	s.usage = s.newUsageService(n.config.DataDirectory)
 	s.compactor = n.newCompactor(s)
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,

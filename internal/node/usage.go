@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -23,12 +24,18 @@ const (
 	measureBatchTimeout = 30 * time.Minute
 )
 
-func (s *services) newUsageService() *usage.Service {
+func (s *services) newUsageService(dataDirectory string) *usage.Service {
+	var counterDirectory string
+	if dataDirectory != "" {
+		counterDirectory = filepath.Join(dataDirectory, "usage-counters")
+	}
 	return usage.New(usage.Config{
 		Store: s.catalog.Store, Cluster: s, GetLimits: s.tenants.GetEffectiveValues, Now: s.clock.Now, ListLevel0: s.listTenantLevel0,
 		ReadConfirmedTime: s.clock.ConfirmTime, Scheduler: s.scheduler, Memory: s.memory, Logger: s.logger,
-		MayHaveRemovedEntries: func(tenant string, timeRange model.TimeRange) bool {
-			return s.querier.Coordinator.ApplyRetention(tenant, timeRange) != timeRange || s.tenants.GetDeletions(tenant, s.clock.Now).Overlaps(timeRange)
+		Versions: s.versions, CounterDirectory: counterDirectory,
+		GetLastRemovedTimestamp: func(tenant string) int64 {
+			firstRetained := s.querier.Coordinator.ApplyRetention(tenant, model.TimeRange{Max: model.AllTime.Max}).Min
+			return max(firstRetained-1, s.tenants.GetDeletions(tenant, s.clock.Now).GetTimeRange().Max)
 		},
 	})
 }

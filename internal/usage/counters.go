@@ -42,6 +42,8 @@ type dailyCounters struct {
 	key     string
 	sums    countersByTenant
 	isSaved bool
+	// changeCount counts the changes of sums.
+	changeCount uint64
 }
 
 // CountScannedBytes adds to the tenant's sum of the current day.
@@ -69,6 +71,7 @@ func (s *Service) addCounters(tenant string, added counters) {
 	// tenant may alias the memory of a request.
 	daily.sums.addCounters(strings.Clone(tenant), added)
 	daily.isSaved = false
+	daily.changeCount++
 }
 
 // SaveCounters writes the sums of this process that have changed.

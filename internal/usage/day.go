@@ -3,6 +3,7 @@ package usage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +19,27 @@ const (
 	dayDuration = 24 * time.Hour
 )
 
-var dayFormat = envelope.Format{Magic: "RUD", Version: 1}
+var (
+	dayFormat = envelope.Format{Magic: "RUD", Version: 1}
+	// dayFormat2 is that of a document with a Measurement.Retained.
+	dayFormat2 = envelope.Format{Magic: "RUD", Version: 2}
+)
+
+func encodeDay(record dayRecord, version uint64) ([]byte, error) {
+	format := dayFormat
+	if slices.ContainsFunc(record.Accounts, func(a account) bool { return a.Latest.Retained.Day != 0 }) {
+		format = dayFormat2
+	}
+	return document.NewCBORCodec[dayRecord](format).Encode(record, version)
+}
+
+func decodeDay(data []byte) (dayRecord, uint64, error) {
+	record, version, err := document.NewCBORCodec[dayRecord](dayFormat2).Decode(data)
+	if errors.Is(err, envelope.ErrUnsupportedVersion) {
+		return document.NewCBORCodec[dayRecord](dayFormat).Decode(data)
+	}
+	return record, version, err
+}
 
 // formatDay returns the UTC day of instant. The results sort in the order of time.
 func formatDay(instant time.Time) string { return instant.UTC().Format(time.DateOnly) }
@@ -42,8 +63,12 @@ func (s *Service) applyMeasurement(a *account, measurement Measurement) {
 	if measurement.ResetVersion != a.Latest.ResetVersion {
 		growth := measurement.Recent.computeGrowth(a.Latest.Recent)
 		// A rebuild lists removed entries again, and their growth cannot be told from that of new ones.
-		if mayHaveRemoved := s.config.MayHaveRemovedEntries; growth > 0 && mayHaveRemoved != nil && mayHaveRemoved(a.Tenant, measurement.Recent.getTimeRange()) {
+		if growth > 0 && s.config.getFirstIntactDay(a.Tenant) >= measurement.Recent.Day {
 			growth, a.IsStale = 0, true
+		}
+		// An earlier start, as after a longer retention, would add entries that a.Latest has not measured.
+		if previous := a.Latest.Retained; previous.Day != 0 && previous.Day <= measurement.Retained.Day {
+			growth = max(growth, measurement.Retained.computeGrowth(previous))
 		}
 		// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
 		a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - a.getIngestedBytes() - growth
@@ -67,7 +92,8 @@ type dayRecord struct {
 // day has counted duplicates, and the next day is credited with them.
 func (r dayRecord) newSuccessor() (successor dayRecord) {
 	for _, previous := range r.Accounts {
-		if previous.Latest == (Measurement{Recent: RecentBytes{Day: previous.Latest.Recent.Day}}) && previous.StartBytes == 0 {
+		latest := previous.Latest
+		if latest == (Measurement{Recent: RecentBytes{Day: latest.Recent.Day}, Retained: RecentBytes{Day: latest.Retained.Day}}) && previous.StartBytes == 0 {
 			continue
 		}
 		successor.Accounts = append(successor.Accounts, account{
@@ -87,6 +113,7 @@ func (r dayRecord) getAccount(tenant string) account {
 
 func newDayDocument(store bucket.Bucket, key string) document.Versioned[dayRecord] {
 	day := document.NewVersioned[dayRecord](store, key, dayFormat)
+	day.Codec = document.Codec[dayRecord]{Encode: encodeDay, Decode: decodeDay}
 	day.RepairAdvice = "restore its latest version, or abandon that day's usage by deleting both it and " + day.Marker.Key
 	return day
 }

@@ -33,12 +33,22 @@ type Measurement struct {
 	UndecidedBytes int64 `cbor:"4,keyasint,omitempty"`
 	// Recent links the totals before and after a rebuild.
 	Recent RecentBytes `cbor:"5,keyasint,omitempty"`
+	// Retained is like Recent, but starts after all that retentions and deletions select. It is zero unless that is earlier.
+	Retained RecentBytes `cbor:"6,keyasint,omitzero" since:"2"`
+}
+
+// addStoredBytes adds to Recent and Retained.
+func (m *Measurement) addStoredBytes(timeRange model.TimeRange, rawBytes int64) {
+	m.Recent.addBytes(timeRange, rawBytes)
+	if m.Retained.Day != 0 {
+		m.Retained.addBytes(timeRange, rawBytes)
+	}
 }
 
 // addEntries counts rawBytes, which is negative for duplicates, of a section with timeRange.
 func (m *Measurement) addEntries(timeRange model.TimeRange, rawBytes int64) {
 	m.TotalBytes += rawBytes
-	m.Recent.addBytes(timeRange, rawBytes)
+	m.addStoredBytes(timeRange, rawBytes)
 }
 
 func (m *Measurement) excludeUndecided(rawBytes int64) {
@@ -105,6 +115,9 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 	counter := manifest.GetIngestionCounter()
 	measurement := Measurement{TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion}
 	measurement.Recent.Day = merge.GetDay(m.Now().UnixNano())
+	if day := m.getFirstIntactDay(m.tenant) + 1; day < measurement.Recent.Day && m.Versions != nil && m.Versions.IsActive(retainedBytesFeature) {
+		measurement.Retained.Day = day
+	}
 	var unchecked []objectGroup
 	for _, object := range level0 {
 		if object.ID.IsPack() && !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
@@ -119,7 +132,7 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 			return Measurement{}, err
 		}
 		measurement.StoredBytes += object.Size
-		measurement.Recent.addBytes(object.Section.TimeRange, object.Section.RawBytes)
+		measurement.addStoredBytes(object.Section.TimeRange, object.Section.RawBytes)
 		switch {
 		case object.IsChecked:
 		case len(unchecked) < m.maxObjectCount:

@@ -3,22 +3,30 @@ package usage
 import (
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/version"
 )
+
+// retainedBytesFeature is Measurement.Retained, and with it format 2 of a day's document.
+var retainedBytesFeature = version.Feature{Name: "the size of the retained lines in the usage", Version: 2}
 
 // RecentBytes is the size of a manifest's entries with recent timestamps, less the duplicates that were found.
 //
 // A rebuild loses the manifest's counter, but keeps its entries. Nearly all new entries are recent, and those rarely expire, so
 // the growth of this size between the samples before and after a rebuild replaces that of the counter.
 type RecentBytes struct {
-	// Day is merge.GetDay of the time of the measurement.
+	// Day is a result of merge.GetDay. In Measurement.Recent it is that of the time of the measurement.
 	Day            int64 `cbor:"1,keyasint,omitempty"`
 	YesterdayBytes int64 `cbor:"2,keyasint,omitempty"`
 	// TodayBytes includes later timestamps.
 	TodayBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
-func (r *RecentBytes) getTimeRange() model.TimeRange {
-	return model.TimeRange{Min: merge.GetDayRange(r.Day - 1).Min, Max: model.AllTime.Max}
+// getFirstIntactDay returns the first day from which on no retention or deletion selects an entry of tenant.
+func (c *Config) getFirstIntactDay(tenant string) int64 {
+	if c.GetLastRemovedTimestamp == nil {
+		return 0
+	}
+	return max(0, merge.GetDay(c.GetLastRemovedTimestamp(tenant))+1)
 }
 
 // addBytes counts entries of a section with timeRange. A tenant object lies within one day.

@@ -5,14 +5,14 @@ import (
 	"testing"
 
 	"ringlog/internal/knownbug"
-	"ringlog/internal/model"
+	"ringlog/internal/version"
 )
 
 // measureAcrossRebuild returns the ingested lines of all days. 100 precede the last sample before a rebuild, dayCount days pass
 // without a measurement, 30 precede the rebuild, and 7 follow it. Those 37 have timestamps of ageInDays before their arrival.
-func measureAcrossRebuild(t *testing.T, dayCount, ageInDays int) (lineCount int64) {
+func (c *fakeCluster) measureAcrossRebuild(dayCount, ageInDays int) (lineCount int64) {
+	t := c.t
 	t.Helper()
-	c := newFakeCluster(t)
 	takeSample := func() {
 		c.measurement = new(c.measureManifest(nil))
 		requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
@@ -43,7 +43,7 @@ func TestRebuiltManifestKeepsTheIngestionOfItsDay(t *testing.T) {
 				// The 25 lines of the first sample's day might have had later timestamps.
 				expected -= 25
 			}
-			if actual := measureAcrossRebuild(t, dayCount, ageInDays); actual != expected {
+			if actual := newFakeCluster(t).measureAcrossRebuild(dayCount, ageInDays); actual != expected {
 				t.Errorf("dayCount %d, ageInDays %d: %d lines are counted, expected %d", dayCount, ageInDays, actual, expected)
 			}
 		}
@@ -56,10 +56,10 @@ func TestRebuiltManifestDoesNotCountEntriesThatMayHaveBeenRemoved(t *testing.T) 
 	start := c.now.AddDate(0, 0, -1).UnixNano()
 	takeSample := func() {
 		c.measurement = new(c.measureManifest(nil))
-		service := c.startService()
-		service.config.MayHaveRemovedEntries = func(_ string, timeRange model.TimeRange) bool { return timeRange.Contains(start) }
-		requireEqual(t, nil, service.takeSample(t.Context(), ""))
+		requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
 	}
+	c.activateRetainedBytes()
+	c.getLastRemovedTimestamp = func(string) int64 { return start }
 	c.publishLines(start, start+25)
 	takeSample()
 	c.publishLines(start+25, start+50)
@@ -70,8 +70,42 @@ func TestRebuiltManifestDoesNotCountEntriesThatMayHaveBeenRemoved(t *testing.T) 
 	requireEqual(t, true, row.IsStale)
 }
 
+func (c *fakeCluster) activateRetainedBytes() {
+	c.versions = version.NewGate(version.Supported)
+	c.versions.RaiseVersion(retainedBytesFeature.Version)
+}
+
 func TestRebuiltManifestKeepsTheIngestionOfBackdatedLines(t *testing.T) {
-	lineCount := measureAcrossRebuild(t, 0, 2)
+	for dayCount := range 2 {
+		for _, retentionDays := range []int{0, 30} {
+			c := newFakeCluster(t)
+			if c.activateRetainedBytes(); retentionDays > 0 {
+				c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -retentionDays).UnixNano() }
+			}
+			requireEqual(t, int64(137), c.measureAcrossRebuild(dayCount, 29))
+		}
+	}
+}
+
+func TestRebuildAfterALongerRetentionCountsNoStoredLineAgain(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	start := c.now.AddDate(0, 0, -10).UnixNano()
+	c.publishLines(start, start+25)
+	for _, retentionDays := range []int{10, 30} {
+		c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -retentionDays).UnixNano() }
+		c.measurement = new(c.measureManifest(nil))
+		requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
+		requireEqual(t, nil, c.store.RebuildManifest(t.Context(), "acme", nil))
+	}
+	requireEqual(t, int64(25*lineBytes), c.readAllRows()[0].IngestedBytes)
+}
+
+func TestRebuiltManifestKeepsTheIngestionOfLinesBeforeADeletion(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -5).UnixNano() }
+	lineCount := c.measureAcrossRebuild(0, 6)
 	requireEqual(t, true, lineCount <= 137)
 	knownbug.Expect(t, "A rebuilt manifest loses the usage of backdated lines", func() error {
 		if lineCount < 137 {

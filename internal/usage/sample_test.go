@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/sched"
+	"ringlog/internal/version"
 )
 
 // fakeCluster measures the tenant "acme", which has a manifest.
@@ -26,6 +27,10 @@ type fakeCluster struct {
 	now              time.Time
 	measurement      *Measurement
 	measurementCount int
+	// versions, getLastRemovedTimestamp and counterDirectory configure the next service.
+	versions                *version.Gate
+	getLastRemovedTimestamp func(tenant string) int64
+	counterDirectory        string
 	// beforeMeasurement runs once, during the next sample.
 	beforeMeasurement func()
 }
@@ -61,6 +66,7 @@ func (c *fakeCluster) startService() *Service {
 	return New(Config{
 		Store: c.store, Cluster: c, Now: func() time.Time { return c.now }, Logger: slog.New(slog.DiscardHandler),
 		Memory: memory.NewManager(256 << 20), Scheduler: sched.New(1),
+		Versions: c.versions, GetLastRemovedTimestamp: c.getLastRemovedTimestamp, CounterDirectory: c.counterDirectory,
 		ReadConfirmedTime: func(context.Context) (time.Time, error) { return c.now, nil },
 	})
 }
@@ -186,7 +192,10 @@ func TestFormatsMatchTheirGoldenFiles(t *testing.T) {
 	goldentest.RequireMessage[BatchResult](t, "batch_result.cbor")
 	requireGoldenDocument(t, "v1.counters", countersCodec, countersByTenant{"acme": {1, 2}})
 	requireGoldenDocument(t, "v1.day", newDayDocument(nil, "").Codec, dayRecord{IsFinal: true, Accounts: []account{
-		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
+		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}, RecentBytes{}}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
+	}})
+	requireGoldenDocument(t, "v2.day", newDayDocument(nil, "").Codec, dayRecord{Accounts: []account{
+		{Tenant: "acme", Latest: Measurement{Retained: RecentBytes{1, 2, 3}}},
 	}})
 }
 

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -50,9 +51,13 @@ type Config struct {
 	// ListLevel0, if not nil, returns the tenant's unpublished level-0 objects.
 	ListLevel0 func(ctx context.Context, tenant string) ([]quorum.ListedObject, error)
 	GetLimits  func(tenant string) tenant.Overrides
-	// MayHaveRemovedEntries, if not nil, reports whether a retention or a deletion of tenant overlaps timeRange.
-	MayHaveRemovedEntries func(tenant string, timeRange model.TimeRange) bool
-	Now                   func() time.Time
+	// GetLastRemovedTimestamp, if not nil, returns the last timestamp that a retention or a deletion of tenant selects, or a negative one.
+	GetLastRemovedTimestamp func(tenant string) int64
+	// Versions, if it is nil, allows only the formats of the first cluster version.
+	Versions *version.Gate
+	// CounterDirectory, unless it is empty, keeps the scanned and refused bytes of a process for the next one. Its parent must exist.
+	CounterDirectory string
+	Now              func() time.Time
 	// ReadConfirmedTime decides that a day has ended, so that one fast clock cannot end it early.
 	ReadConfirmedTime func(context.Context) (time.Time, error)
 	Scheduler         *sched.Scheduler
@@ -97,6 +102,20 @@ func (s *Service) Run(ctx context.Context) error {
 	var saver sync.WaitGroup
 	defer saver.Wait()
 	saver.Go(func() { s.saveCountersPeriodically(ctx) })
+	if s.config.CounterDirectory != "" {
+		stopped := make(chan struct{})
+		go func() {
+			defer close(stopped)
+			s.runLocalCounters(ctx)
+		}()
+		defer func() {
+			// A stalled disk must not prevent the stop.
+			select {
+			case <-stopped:
+			case <-time.After(lastSaveTimeout):
+			}
+		}()
+	}
 	var openDay time.Time
 	backoff := wait.Backoff{Min: finalizationPollInterval, Max: maxFinalizationDelay}
 	for wait.Sleep(ctx, backoff.Next()) {
@@ -126,6 +145,6 @@ func (s *Service) saveCountersPeriodically(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSaveTimeout)
 	defer cancel()
 	if err := s.SaveCounters(ctx); err != nil {
-		s.config.Logger.Warn("the usage omits the latest scanned and refused bytes of this process", "error", err)
+		s.config.Logger.Warn("the usage omits the latest scanned and refused bytes of this process until the node starts again", "error", err)
 	}
 }

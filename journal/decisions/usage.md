@@ -51,4 +51,5 @@ A rebuild starts the counter at 0, which dropped all bytes between two samples.
 | Count the growth of all stored lines | Not built. With a steady retention it is 0. |
 | Count the growth of the distinct lines of today and yesterday | Chosen. It is exact unless lines are backdated further, expire or are deleted meanwhile, or were undecided. |
 
-A local journal of scanned and refused bytes was not built. It needs another format, and helps only if the node returns with its disk.
+From cluster version 2 on, the growth [covers all retained days](../bugs/deletion/rebuild-lost-backdated-usage.md). A
+[local copy](../bugs/deletion/crash-lost-scanned-bytes.md) shortens the loss of scanned and refused bytes in a crash.

@@ -174,9 +174,10 @@ func (f *faultInjector) startUsageChecks() (checkFinalUsage func()) {
 	config := usage.Config{
 		Store: f.checkerCatalog.Store, Cluster: c, Now: f.getTime, Logger: discardingLogger,
 		ReadConfirmedTime: func(context.Context) (time.Time, error) { return f.getTime(), nil },
-		MayHaveRemovedEntries: func(tenant string, timeRange model.TimeRange) bool {
+		Versions:          f.storageVersions,
+		GetLastRemovedTimestamp: func(tenant string) int64 {
 			deletions, _ := f.readIrrevocableDeletions(context.Background(), tenant)
-			return deletions.Overlaps(timeRange)
+			return deletions.GetTimeRange().Max
 		},
 	}
 	c.meter = usage.New(config)

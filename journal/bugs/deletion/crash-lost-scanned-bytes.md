@@ -1,0 +1,16 @@
+# A crash lost up to 80 s of scanned and refused bytes
+
+**Found by** the project's own review of the meter, which listed it as a known issue.
+
+**Cause.** The counters were only in memory between two PUTs.
+
+**Fix.** A process writes the same object to its data directory each second in which it has changed. The next process uploads it to the
+original key unless that is newer. The object has running sums, so no repetition counts a byte twice.
+
+**Cost.** One unsynced file each second on a node with queries or refusals.
+
+**Remains.** The last second, and all unsaved counts after a loss of power or of the disk, or a return after the day is final. An exact count
+needs a replicated write before each response, so that a query or a 429 would wait for a quorum. A local write before the response would
+let a stalled disk block queries. `TestCountersSurviveACrash` stays an expected failure.
+
+**Test.** `TestNextProcessSavesTheCountersOfACrashedOneOnce`, and `TestRefusedBytesSurviveACrashOfTheirNode` on real processes.
