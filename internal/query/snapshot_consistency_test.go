@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 var wholeDaySteps = logql.Steps{Start: totalsStart, End: totalsStart + totalsWorldHours*hourNanoseconds, Step: hourNanoseconds}
@@ -64,6 +65,28 @@ func TestCountInPartsCountsCachedMatchesOnce(t *testing.T) {
 	}
 	for range 2 {
 		w.checkQuery(t, fmt.Sprintf(text, "6s"), logql.Steps{Start: testStart + 1, End: testStart + 60e9, Step: 5e9})
+	}
+}
+
+// A worker of cluster version 1 would count the cached matches after the end of its cell too.
+func TestObjectThatOutlastsACellUsesCachedMatchesOnlyFromClusterVersion2(t *testing.T) {
+	t.Parallel()
+	for _, active := range []version.Cluster{1, 2} {
+		w := newMetricWorld(t, 1, nil, func(config *query.Config) {
+			config.Versions = version.NewGate(version.Supported)
+			config.Versions.RaiseVersion(active)
+		})
+		for index := range 8 {
+			w.sendPush(w.generatePush(1, time.Duration(index)*time.Second, time.Nanosecond), 0)
+		}
+		w.flushPartition(0, 0)
+		w.publishRun(0, roundLayout)
+		const text = `sum(count_over_time({env="prod"} |= "word" [1m]))`
+		w.checkQuery(t, text, logql.Steps{Start: testStart + 50e9, End: testStart + 50e9})
+		statistics := w.checkQuery(t, text, logql.Steps{Start: testStart + 4e9, End: testStart + 4e9})
+		if isScanned := statistics.ProcessedLines > 0; isScanned != (active == 1) {
+			t.Errorf("cluster version %d: the query scanned %d lines", active, statistics.ProcessedLines)
+		}
 	}
 }
 

@@ -58,6 +58,9 @@ type leafName struct {
 	HasCounterOrder bool `cbor:"7,keyasint,omitempty" since:"2"`
 }
 
+// matchEndFeature means that every worker cuts cached matches at the end of its cell.
+var matchEndFeature = version.Feature{Name: "cached matches that outlast a cell", Version: 2}
+
 // counterOrderFeature adds the entry order to the samples of rate_counter.
 var counterOrderFeature = version.Feature{Name: "the entry order in rate_counter", Version: 2}
 
