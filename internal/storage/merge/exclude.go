@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,12 +17,17 @@ import (
 
 // A tenant chooses the filters of its deletions, so their evaluation can take any time, and memory.Compaction serves its waiters in
 // arrival order. A pass therefore evaluates them once, in a scan that holds little memory and gives it up between chunks of blocks.
+// Even one block can take minutes, so the costly scans of all tenants run one block at a time.
 const (
 	// scanChunkBytes is the raw size at which a chunk takes no further block.
 	scanChunkBytes = 4 << 20
 	// scanSliceDuration is the time after which a scan starts no further chunk with its reservation.
 	scanSliceDuration = time.Second
+	// costlyChunkTime is the compute time after which a scan abandons its chunk, and counts as costly.
+	costlyChunkTime = 2 * time.Second
 )
+
+var errCostlyScan = errors.New("the scan of a chunk has exceeded costlyChunkTime")
 
 // exclusionPass applies exclusions to one section.
 type exclusionPass struct {
@@ -32,6 +38,7 @@ type exclusionPass struct {
 	results       []blockResult
 	excludedCount int64
 	isScanned     bool
+	isCostly      bool
 }
 
 type blockResult struct {
@@ -140,30 +147,49 @@ func (p *exclusionPass) runStep(ctx context.Context, estimatedBytes int64, run f
 // scanSection sets p.results and p.excludedCount.
 func (p *exclusionPass) scanSection(ctx context.Context) (err error) {
 	for err == nil && !p.isScanned {
-		err = p.runStep(ctx, estimateScanMemory(p.stored), func(step *exclusionStep) (err error) {
-			deadline := p.environment.MonotonicNow().Add(scanSliceDuration)
-			for isDue := false; err == nil && !isDue && len(p.results) < len(step.refs); {
-				err = p.scanNextChunk(ctx, step)
-				isDue = p.environment.MonotonicNow().After(deadline)
-			}
-			p.isScanned = len(p.results) >= len(step.refs)
-			return err
-		})
+		if err = p.scanSlice(ctx); errors.Is(err, errCostlyScan) {
+			p.isCostly, err = true, nil
+		}
 	}
 	return err
+}
+
+// scanSlice scans chunks for scanSliceDuration.
+func (p *exclusionPass) scanSlice(ctx context.Context) error {
+	if p.isCostly {
+		if err := p.costlyScanLock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer p.costlyScanLock.Release(1)
+	}
+	return p.runStep(ctx, estimateScanMemory(p.stored), func(step *exclusionStep) (err error) {
+		deadline := p.environment.MonotonicNow().Add(scanSliceDuration)
+		for isDue := false; err == nil && !isDue && len(p.results) < len(step.refs); {
+			err = p.scanNextChunk(ctx, step)
+			isDue = p.environment.MonotonicNow().After(deadline)
+		}
+		p.isScanned = len(p.results) >= len(step.refs)
+		return err
+	})
 }
 
 // scanNextChunk reads the lines only of the blocks with a matching stream.
 func (p *exclusionPass) scanNextChunk(ctx context.Context, step *exclusionStep) error {
 	refs := step.refs[len(p.results):]
 	var results []blockResult
-	for rawBytes := int64(0); len(results) < len(refs) && rawBytes < scanChunkBytes; {
+	for rawBytes := int64(0); len(results) < len(refs) && rawBytes < scanChunkBytes && (!p.isCostly || len(results) == 0); {
 		info := refs[len(results)].Info
 		results, rawBytes = append(results, blockResult{excludedCount: info.EntryCount}), rawBytes+info.RawBytes
 	}
+	maxComputeTime := step.slot.GetComputeTime() + costlyChunkTime
 	scanner := block.NewScanner(block.ScanOptions{
 		TimeRange: model.AllTime, Exclusions: p.exclusions, SkipLines: true, SkipMetadata: true, SkipIdentity: true, SkipTimes: true,
-		Checkpoint: func() error { return step.slot.Checkpoint(ctx) },
+		Checkpoint: func() error {
+			if !p.isCostly && step.slot.GetComputeTime() > maxComputeTime {
+				return errCostlyScan
+			}
+			return step.slot.Checkpoint(ctx)
+		},
 	})
 	defer scanner.Close()
 	if err := scanner.ScanBlocks(refs[:len(results)], block.NewFetchFunc(func(string) block.ReadFunc { return step.read }), func(rows *block.Rows) error {

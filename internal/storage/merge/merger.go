@@ -7,6 +7,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
@@ -60,6 +61,8 @@ type Merger struct {
 	load          loadMeter
 	// attempts holds the budget for repeating late parts.
 	attempts *peer.Table[int]
+	// costlyScanLock is held by the one exclusionPass with isCostly that runs.
+	costlyScanLock *semaphore.Weighted
 	// verificationSequence numbers the verifications in the order of their starts. verifications holds, by object key, the
 	// sequence of a successful one.
 	verificationSequence atomic.Uint64
@@ -76,7 +79,8 @@ func New(config Config) *Merger {
 		budget:      config.Budget,
 		attempts:    peer.NewTable(func(int) peer.Condition { return peer.Healthy }),
 
-		verifications: otter.Must(&otter.Options[string, uint64]{MaximumSize: maxCachedVerifications, Executor: func(run func()) { run() }}),
+		costlyScanLock: environment.NewSemaphore(1),
+		verifications:  otter.Must(&otter.Options[string, uint64]{MaximumSize: maxCachedVerifications, Executor: func(run func()) { run() }}),
 	}
 }
 
