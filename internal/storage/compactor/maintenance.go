@@ -103,6 +103,7 @@ func (c *Compactor) Maintain(ctx context.Context) error {
 	var failures parallel.ErrorSummary
 	if c.newOwnerSelector().shouldRunJob(ctx, level0Job) {
 		failures.Add(c.adoptOrphans(ctx))
+		failures.Add(c.publishExpiringPacks(ctx))
 		failures.Add(c.DeleteOverdueLevel0(ctx, &c.lastListing))
 	}
 	failures.Add(c.visitOwnedTenants(ctx, func(tenant string) error {
@@ -119,6 +120,18 @@ func (c *Compactor) adoptOrphans(ctx context.Context) error {
 	}
 	cutoff := now.Add(-max(adoptionAge*c.config.CompactionInterval, 2*c.config.PublishInterval))
 	return c.AdoptLevel0(ctx, cutoff, cutoff.Add(-c.config.PackInterval))
+}
+
+// publishExpiringPacks lets the compactions see the packed entries that a shortened retention expires. It publishes all packs, since
+// each further publication would cost a commit for every tenant.
+func (c *Compactor) publishExpiringPacks(ctx context.Context) error {
+	isFound, err := c.HasExpiringPack(ctx)
+	if isFound {
+		if err = errors.Join(err, c.PublishAllWithPacks(ctx)); c.config.Cluster != nil {
+			c.dropNotices(ctx, true)
+		}
+	}
+	return err
 }
 
 // CollectGarbage runs one garbage collection of the tenants that this node owns.

@@ -10,7 +10,6 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 )
@@ -185,16 +184,19 @@ func TestShorterRetentionRemovesPackedLines(t *testing.T) {
 		f.retention = 30 * day
 		c := f.newCompactorWithConfig(Config{PackInterval: 13 * time.Hour, GetShortestRetention: func(string) time.Duration { return f.retention }})
 		packs := f.packObjects(c, []model.Level0Object{f.flushRecords(1, f.newRecord(push{"acme", 1, 20, 10 * day}))}, nil)
-		f.retention = day
-		for range 4 {
-			time.Sleep(DefaultCompactionInterval)
-			requireNoError(t, errors.Join(c.Maintain(t.Context()), c.DeleteDueObjects(t.Context())))
-		}
-		knownbug.Expect(t, "A shorter retention reaches packs late", func() error {
-			if slices.Contains(f.listKeys("level0/"), catalog.Level0Key(1, packs[0].ID)) {
-				return errors.New("the pack with the expired lines remains after 4 compaction intervals")
+		for _, f.retention = range []time.Duration{30 * day, day} {
+			for range 4 {
+				time.Sleep(DefaultCompactionInterval)
+				requireNoError(t, errors.Join(c.Maintain(t.Context()), c.DeleteDueObjects(t.Context())))
 			}
-			return nil
-		})
+			if isStored := slices.Contains(f.listKeys("level0/"), catalog.Level0Key(1, packs[0].ID)); isStored != (f.retention > day) {
+				t.Errorf("after 4 compaction intervals with a retention of %s, the pack is stored: %t", f.retention, isStored)
+			}
+		}
+		for _, object := range f.listObjects("acme") {
+			if age := time.Since(time.Unix(0, object.Section.TimeRange.Max)); age > day {
+				t.Errorf("object %s remains, although its newest line is %s old", object.Key(), age)
+			}
+		}
 	})
 }

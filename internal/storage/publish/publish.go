@@ -65,6 +65,7 @@ type Publisher struct {
 	rounds      roundQueues
 	resends     resendHistory
 	ledgers     ledgerBatches
+	packAges    packAges
 }
 
 // New returns a Publisher.

@@ -6,8 +6,8 @@
 
 **Fix.** A packing commits a tenant instead of packing it if one of its lines could expire within `--pack-interval`, by its shortest retention.
 
-**Remains.** Lines that are already packed when a retention is shortened.
+Each maintenance pass applies that test again to the stored packs, and publishes all packs if a shortened retention fails it.
 
-**Cost.** Three PUTs in each packing for a tenant that pushes such lines.
+**Cost.** Three PUTs in each packing for a tenant that pushes such lines. One node lists the level-0 objects once more in each pass, and reads the footer of each new pack.
 
-**Test.** `TestPackingCommitsATenantWhoseLineExpiresBeforeThePackIsPublished`.
+**Tests.** `TestPackingCommitsATenantWhoseLineExpiresBeforeThePackIsPublished`, `TestShorterRetentionRemovesPackedLines`.
