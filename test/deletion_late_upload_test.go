@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
@@ -51,12 +52,37 @@ func TestLateUploadOfDeletedLinesIsHiddenAndSwept(t *testing.T) {
 		cluster.compact(t, 0)
 	}
 	requireEqual(t, nil, cluster.findStoredText(t, secretText))
-	waitUntil(t, "the removal is repeated", func() bool {
-		return slices.ContainsFunc(cluster.Nodes, func(node *localcluster.Process) bool {
-			return strings.Contains(node.ReadLogTail(1000), "repeated the removal")
-		})
-	})
+	cluster.waitUntilProcessed(t, "acme")
 	if slices.ContainsFunc(cluster.listCacheFiles(t), func(path string) bool { return slices.Contains(cacheFiles, path) }) {
 		t.Errorf("one of the cache files %v remains", cacheFiles)
 	}
+}
+
+// No node knows of the upload, as after a restart of the one that has made it. Its only line may be later than the tenant's deletion.
+func TestLateLevel0ObjectIsRemovedWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--compaction-interval=1s", "--publish-interval=1h"}})
+	client, store := cluster.getClient(t, 0, "acme"), cluster.openBucket(t)
+	client.push(newStream(labels{"app": "shop"}, time.Now().Add(9*time.Minute), secretText))
+	cluster.flush(t)
+	key := listKeys(t, store, "level0/")[0]
+	data, _, err := store.Get(t.Context(), key, "")
+	requireNoError(t, err)
+	cluster.runAdmin(t, "tenant", "delete", "acme", "--confirm", "--wait").requireExit(0)
+	cluster.runAdmin(t, "tenant", "resume", "acme").requireExit(0)
+	client.push(newStream(labels{"app": "shop"}, time.Now(), "kept"))
+
+	partition, id, _ := catalog.ParseLevel0Key(key)
+	id.Sequence += 1000
+	// The request cannot become processed again while a node is down.
+	cluster.Nodes[2].Kill()
+	requireNoError(t, store.Put(t.Context(), catalog.Level0Key(partition, id), data))
+	waitUntil(t, "the request is due again", func() bool { return strings.Contains(string(client.get("delete").body), "received") })
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	restartProcesses(t, cluster.Nodes...)
+	cluster.waitUntilProcessed(t, "acme")
+	requireEqual(t, nil, cluster.findStoredText(t, secretText))
+	requireEqual(t, []string{"kept"}, client.queryLines(`{app="shop"}`, "end="+formatTime(time.Now().Add(time.Hour))))
 }

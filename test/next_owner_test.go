@@ -2,6 +2,7 @@ package test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 )
 
@@ -105,4 +107,39 @@ func TestNextOwnerGetsEachOfItsLinesOnce(t *testing.T) {
 	}
 	cluster.compact(t, 0)
 	requireEqual(t, lines, client.queryLines(tailedQuery, "direction=forward", "start="+formatTime(future), "end="+formatTime(future.Add(time.Hour))))
+}
+
+// A tool has copied the rules of the tenant stale before its deletion, and all other objects after the next owners' uploads.
+func TestSalvageGivesTheNextOwnerNoRulesOfThePreviousOne(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	const staleKey = "rules/tenants/stale"
+	store, tenants := cluster.openBucket(t), []string{"stale", "current"}
+	uploadRules := func(tenant, owner string) {
+		cluster.getClient(t, 0, tenant).send(http.MethodPost, ownerRulesPath, []byte(formatOwnerGroup(owner))).requireStatus(http.StatusAccepted)
+	}
+	for _, tenant := range tenants {
+		uploadRules(tenant, secretText)
+	}
+	staleRules, _, err := store.Get(t.Context(), staleKey, "")
+	requireNoError(t, err)
+	for _, tenant := range tenants {
+		cluster.runAdmin(t, "tenant", "delete", tenant, "--confirm", "--wait").requireExit(0)
+		cluster.runAdmin(t, "tenant", "resume", tenant).requireExit(0)
+		uploadRules(tenant, nextOwnerText)
+	}
+	copied := cluster.getPrefix("copy")
+	for _, key := range listKeys(t, store, "") {
+		data, _, err := store.Get(t.Context(), key, "")
+		if key == staleKey {
+			data = staleRules
+		}
+		if !errors.Is(err, bucket.ErrNotFound) {
+			requireNoError(t, errors.Join(err, store.Put(t.Context(), "copy/"+key, data)))
+		}
+	}
+	cluster.runAdmin(t, "restore", "--salvage", "--confirm", "--force", "--bucket", copied.URL, "--bucket-credentials-file", cluster.CredentialsFile).requireExit(0)
+	salvaged := startOnBucket(t, copied)
+	salvaged.getClient(t, 0, "stale").get("rules").requireStatus(http.StatusNotFound)
+	salvaged.getClient(t, 0, "current").get("rules").requireStatus(http.StatusOK, nextOwnerText)
 }

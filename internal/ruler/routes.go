@@ -139,7 +139,10 @@ func (r *Ruler) serveTenantDeletion(writer http.ResponseWriter, request *http.Re
 	if err := model.ValidateTenantID(tenantID); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
 	}
-	return r.applyChange(writer, request, tenantID, 0, func() error { return r.deleteAllGroups(request.Context(), tenantID, false, request.Context().Err) })
+	return r.applyChange(writer, request, tenantID, 0, func() error {
+		_, err := r.deleteAllGroups(request.Context(), tenantID, false, request.Context().Err)
+		return err
+	})
 }
 
 // applyChange calls change with the memory of the tenant's document and extraBytes, and sends Loki's response.

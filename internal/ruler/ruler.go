@@ -54,6 +54,8 @@ type Config struct {
 	// GetLifecycle and RefreshSettings are those of tenant.Registry, and EnsureCurrent is that of propagation.Service.
 	GetLifecycle                   func(tenant string) tenant.Lifecycle
 	RefreshSettings, EnsureCurrent func(context.Context) error
+	// RecordRulesVersion, unless it is nil, is that of tenant.Registry.
+	RecordRulesVersion func(ctx context.Context, tenant, deletionID string, rulesVersion uint64) error
 	// Query runs an instant query as a request of tenant.
 	Query func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error)
 	// QueryTimeout also bounds the templates of one evaluation of a rule.

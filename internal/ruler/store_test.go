@@ -14,7 +14,10 @@ var smallGroup = Group{Name: "g", Rules: []Rule{{Alert: "A", Expression: "vector
 func TestRolledBackRulesAreReportedUntilARestoreOrADeletion(t *testing.T) {
 	const key = DocumentPrefix + "acme"
 	for expectedCount, repair := range []func(*Ruler) error{
-		func(r *Ruler) error { return r.deleteAllGroups(t.Context(), "acme", false, t.Context().Err) },
+		func(r *Ruler) error {
+			_, err := r.deleteAllGroups(t.Context(), "acme", false, t.Context().Err)
+			return err
+		},
 		func(r *Ruler) error { return FinishRestore(t.Context(), r.config.Bucket) },
 	} {
 		r := newTestEvaluator(t).ruler

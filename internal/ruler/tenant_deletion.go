@@ -22,7 +22,8 @@ func (r *Ruler) DeleteTenant(ctx context.Context, tenantID string) error {
 	if lifecycle.State != tenant.StateDeleted {
 		return nil
 	}
-	err := r.deleteAllGroups(ctx, tenantID, !lifecycle.DeleteRequests[0].IsProcessed, func() error {
+	request := lifecycle.DeleteRequests[0]
+	rulesVersion, err := r.deleteAllGroups(ctx, tenantID, !request.IsProcessed, func() error {
 		if err := r.config.RefreshSettings(ctx); err != nil || r.config.GetLifecycle(tenantID).State == tenant.StateDeleted {
 			return err
 		}
@@ -31,14 +32,18 @@ func (r *Ruler) DeleteTenant(ctx context.Context, tenantID string) error {
 	if errors.Is(err, errTenantResumed) {
 		return nil
 	}
-	return err
+	// After the request is processed, an empty version may be the next owner's. Version 1 has no predecessor.
+	if err != nil || request.IsProcessed || rulesVersion <= max(request.RulesVersion, 1) || r.config.RecordRulesVersion == nil {
+		return err
+	}
+	return r.config.RecordRulesVersion(ctx, tenantID, request.ID, rulesVersion)
 }
 
 // deleteAllGroups also replaces a damaged document and, with fencesUploads, an empty or missing one. It calls checkPrecondition
-// between each read and the writes that are based on it.
-func (r *Ruler) deleteAllGroups(ctx context.Context, tenantID string, fencesUploads bool, checkPrecondition func() error) error {
+// between each read and the writes that are based on it. It returns a version of the document that is empty.
+func (r *Ruler) deleteAllGroups(ctx context.Context, tenantID string, fencesUploads bool, checkPrecondition func() error) (uint64, error) {
 	rules := r.getRulesDocument(tenantID)
-	_, err := rules.Change(ctx, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
+	emptied, err := rules.Change(ctx, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
 		if len(current.Value) == 0 && !fencesUploads {
 			return nil, nil
 		}
@@ -50,15 +55,20 @@ func (r *Ruler) deleteAllGroups(ctx context.Context, tenantID string, fencesUplo
 			err = checkPrecondition()
 		}
 		if err == nil {
-			err = rules.ReplaceValue(ctx, state, rules.GetReplacementVersion(state, r.config.Clock.Now()), Namespaces{})
+			emptied.Version = rules.GetReplacementVersion(state, r.config.Clock.Now())
+			err = rules.ReplaceValue(ctx, state, emptied.Version, Namespaces{})
 		}
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	r.announceChange(ctx, tenantID)
+	return emptied.Version, deleteAllAlerts(ctx, r.config.Bucket, tenantID, checkPrecondition)
+}
+
+func deleteAllAlerts(ctx context.Context, store bucket.Bucket, tenantID string, checkPrecondition func() error) error {
 	var keys []string
-	if err := r.config.Bucket.List(ctx, catalog.FormatTenantKey(alertsPrefix, tenantID)+"/", func(info bucket.ObjectInfo) error {
+	if err := store.List(ctx, catalog.FormatTenantKey(alertsPrefix, tenantID)+"/", func(info bucket.ObjectInfo) error {
 		keys = append(keys, info.Key)
 		return nil
 	}); err != nil {
@@ -68,6 +78,6 @@ func (r *Ruler) deleteAllGroups(ctx context.Context, tenantID string, fencesUplo
 		if err := checkPrecondition(); err != nil {
 			return err
 		}
-		return r.config.Bucket.Delete(ctx, keys[index])
+		return store.Delete(ctx, keys[index])
 	})
 }

@@ -48,6 +48,8 @@ type DeleteRequest struct {
 	IsIrrevocable bool `json:"irrevocable,omitzero"`
 	// IsProcessed is set when the entries have left the bucket and all disks. It implies IsIrrevocable.
 	IsProcessed bool `json:"processed,omitzero"`
+	// RulesVersion is set only for the deletion of a tenant. Each earlier version of its rules belongs to a previous owner.
+	RulesVersion uint64 `json:"rules_version,omitzero"`
 	// EarlierRetention is the longest retention that was shortened while the request existed, or 0.
 	EarlierRetention Duration `json:"earlier_retention,omitzero"`
 }

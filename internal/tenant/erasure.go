@@ -86,12 +86,13 @@ func (r *Registry) StartErasure(ctx context.Context, now time.Time) (Erasure, er
 	return Erasure{content.root.Version, content.selectLifecycles(DeleteRequest.isRunning)}, nil
 }
 
-// FinishErasure marks the requests as processed that were irrevocable in finished. The caller has removed the tenants that failed.
+// FinishErasure marks the requests as processed that were running in finished, and so not those that RepeatErasure has made due since.
+// The caller has removed the tenants that failed.
 func (r *Registry) FinishErasure(ctx context.Context, finished Erasure) error {
 	isFinished := map[string]bool{}
 	for _, lifecycle := range finished.Tenants {
 		for _, request := range lifecycle.DeleteRequests {
-			isFinished[request.ID] = request.IsIrrevocable
+			isFinished[request.ID] = request.isRunning()
 		}
 	}
 	return r.update(ctx, func(t *transaction) error {

@@ -124,5 +124,17 @@ func restoreDeletions(ctx context.Context, store bucket.Bucket, later *laterDele
 				"this backup has. Run 'ringlog admin tenant resume' once its owner is ready to repeat such requests.", id)
 		}
 	}
-	return registry.RestartDeleteRequests(ctx, time.Now())
+	if err := registry.RestartDeleteRequests(ctx, time.Now()); err != nil {
+		return err
+	}
+	for id, rulesVersion := range registry.ListRulesVersions() {
+		hadGroups, err := ruler.RemovePreviousOwnersRules(ctx, store, id, rulesVersion)
+		if err != nil {
+			return err
+		}
+		if hadGroups {
+			reporter.Printf("The rules of tenant %q were copied before its deletion, and are removed.", id)
+		}
+	}
+	return nil
 }

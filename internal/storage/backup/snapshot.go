@@ -26,7 +26,7 @@ var errDocumentChanged = errors.New("it changed while it was read")
 
 // readSnapshot returns the bytes that the area's own reader has validated. After an error, they are those read so far.
 func readSnapshot(ctx context.Context, source bucket.Bucket, area layout.Area, rootKey string) (snapshot, error) {
-	recorder := &recordingBucket{Bucket: source, documents: map[string][]byte{}}
+	recorder := &recordingBucket{Bucket: source, documents: map[string][]byte{}, wasMissing: map[string]bool{}}
 	dataObjects, err := area.LoadSnapshot(ctx, recorder, rootKey)
 	if err == nil && recorder.hasChanged {
 		err = errDocumentChanged
@@ -39,15 +39,18 @@ type recordingBucket struct {
 	bucket.Bucket
 	mutex      sync.Mutex
 	documents  map[string][]byte
+	wasMissing map[string]bool
 	hasChanged bool
 }
 
 func (b *recordingBucket) Get(ctx context.Context, key string, cached bucket.ETag) ([]byte, bucket.ETag, error) {
 	data, etag, err := b.Bucket.Get(ctx, key, cached)
-	if err == nil && isBackedUp(key) {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		if earlier, isRecorded := b.documents[key]; isRecorded && !bytes.Equal(earlier, data) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if errors.Is(err, bucket.ErrNotFound) {
+		b.wasMissing[key] = true
+	} else if err == nil && isBackedUp(key) {
+		if earlier, isRecorded := b.documents[key]; b.wasMissing[key] || isRecorded && !bytes.Equal(earlier, data) {
 			b.hasChanged = true
 		}
 		b.documents[key] = data

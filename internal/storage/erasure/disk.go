@@ -125,7 +125,7 @@ func (s *Service) catchUpWithErasures(ctx context.Context) {
 		var err error
 		if version := s.config.Settings.GetErasedVersion(); version > s.erasedVersion.Load() && s.config.Rings.Current() != nil {
 			if err = s.eraseDisk(ctx, version); err == nil && (version > startVersion || s.config.HasRecoveredRecords) {
-				// After a failure, the next sweep finds the entries once they are published.
+				// After a failure or a restart, the next sweep finds the entries.
 				s.reportFailure(ctx, s.findLateEntries(ctx))
 			}
 		}

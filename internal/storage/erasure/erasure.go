@@ -5,8 +5,8 @@
 // keeps no state but the flags of the requests. A request is processed when one pass has succeeded in every step for its tenant.
 //
 // Entries can arrive later: from a writer that was paused throughout, or the disk of a node that was replaced. The request
-// still hides those. A node that returns looks for them, and so does a periodic sweep; either then repeats the pass.
-// A distributor rejects those that a client sends.
+// still hides those. A node that returns looks for them, and so does a periodic sweep. Either makes the requests due again
+// before it removes an entry, so that no restart cancels the next pass. A distributor rejects those that a client sends.
 package erasure
 
 import (
@@ -75,8 +75,6 @@ type Service struct {
 	config Config
 	// erasedVersion is the last tenant.Erasure.Version for which this process has erased its disk.
 	erasedVersion atomic.Uint64
-	// lateTenants holds the IDs of the tenants of which this node has found an entry that a processed request selects.
-	lateTenants sync.Map
 	// sweptTenants holds the IDs of the tenants for which this node has started a background sweep that has not ended.
 	sweptTenants            sync.Map
 	level0Slots, purgeSlots *semaphore.Weighted

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,8 +25,6 @@ const slowStepThreshold = time.Minute
 type removal struct {
 	tenantID  string
 	lifecycle tenant.Lifecycle
-	// isRepetition is set if the pass only removes late entries of processed requests.
-	isRepetition bool
 	// dueCount is the tenant's result of scheduler.listDueTenants at the start.
 	dueCount int
 	// isErased holds the nodes that have erased their WALs.
@@ -49,7 +48,7 @@ func (s *Service) startPass(ctx context.Context, removals []*removal, nodeError 
 	}
 	deletions := map[string]model.Deletions{}
 	for _, current := range removals {
-		deletions[current.tenantID] = current.lifecycle.ListIrrevocableDeletions()
+		deletions[current.tenantID] = append(current.lifecycle.ListIrrevocableDeletions(), s.config.Settings.ListPreviousOwnerDeletions(current.tenantID)...)
 	}
 	overlapping, listError := s.config.Storage.FindOverlappingLevel0(ctx, deletions)
 	for _, current := range removals {
@@ -70,7 +69,8 @@ func (s *Service) startPass(ctx context.Context, removals []*removal, nodeError 
 	}
 }
 
-// runTenantStep runs step with one of slots, and logs stepName if the wait and the step exceed slowStepThreshold.
+// runTenantStep runs step with one of slots, and logs stepName if the wait and the step exceed slowStepThreshold. A step
+// that runs for that long gives up its slot, so that no number of slow tenants blocks the others.
 func (s *Service) runTenantStep(ctx context.Context, tenantID, stepName string, slots *semaphore.Weighted, step func() error) error {
 	defer time.AfterFunc(slowStepThreshold, func() {
 		s.config.Logger.Warn("deleted lines are hidden, but their removal is incomplete because a step is slow", "tenant", tenantID, "step", stepName)
@@ -78,7 +78,9 @@ func (s *Service) runTenantStep(ctx context.Context, tenantID, stepName string, 
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer slots.Release(1)
+	releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
+	defer releaseSlot()
+	defer time.AfterFunc(slowStepThreshold, releaseSlot).Stop()
 	return step()
 }
 
@@ -95,7 +97,7 @@ func (s *Service) finishPass(ctx context.Context, removals []*removal) {
 				current.err = fmt.Errorf("node %s has joined after the erasure of the WALs", member.ID)
 			}
 		}
-		if lastStep.Tenants = append(lastStep.Tenants, current.tenantID); current.err == nil && !current.isRepetition {
+		if lastStep.Tenants = append(lastStep.Tenants, current.tenantID); current.err == nil {
 			finished.Tenants[current.tenantID], lastStep.Version = current.lifecycle, finished.Version
 		}
 	}

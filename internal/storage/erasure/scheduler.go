@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ringlog/internal/parallel"
-	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
 
@@ -17,9 +16,7 @@ type scheduler struct {
 	*Service
 	isRunning map[string]bool
 	retries   map[string]*retry
-	// isRepetitionDue holds the tenants of Service.lateTenants, until a pass has succeeded for them.
-	isRepetitionDue map[string]bool
-	idleUntil       time.Time
+	idleUntil time.Time
 	// awaitsNodes is set if a node was missing at the last check.
 	awaitsNodes bool
 
@@ -36,7 +33,7 @@ type retry struct {
 }
 
 func (s *Service) processRequests(ctx context.Context) {
-	passes := &scheduler{Service: s, isRunning: map[string]bool{}, retries: map[string]*retry{}, isRepetitionDue: map[string]bool{}}
+	passes := &scheduler{Service: s, isRunning: map[string]bool{}, retries: map[string]*retry{}}
 	defer passes.tasks.Wait()
 	for wait.Sleep(ctx, pollInterval) {
 		passes.finishCompletedRemovals(ctx)
@@ -53,19 +50,9 @@ func (s *scheduler) addIdleTime(duration time.Duration) {
 	s.idleUntil = time.Now().Add(min(max(time.Until(s.idleUntil), -maxIdleCredit)+duration, s.config.SweepInterval))
 }
 
-// listDueTenants returns the number of due requests and repetitions of each tenant that needs a pass and is in none.
+// listDueTenants returns the number of due requests of each tenant that needs a pass and is in none.
 func (s *scheduler) listDueTenants() map[string]int {
 	dueCounts := s.config.Settings.CountDueRequests(s.config.Clock.Now())
-	for tenantID := range s.lateTenants.Range {
-		// The running pass of a tenant may have preceded the arrival of its late entries.
-		if !s.isRunning[tenantID.(string)] {
-			s.lateTenants.Delete(tenantID)
-			s.isRepetitionDue[tenantID.(string)] = true
-		}
-	}
-	for tenantID := range s.isRepetitionDue {
-		dueCounts[tenantID]++
-	}
 	maps.DeleteFunc(s.retries, func(tenantID string, _ *retry) bool {
 		_, isDue := dueCounts[tenantID]
 		return !isDue
@@ -93,38 +80,24 @@ func (s *scheduler) delayRetry(tenantID string, dueCount int) {
 
 func (s *scheduler) startDuePass(ctx context.Context) {
 	dueCounts := s.listDueTenants()
-	canStart := func() bool { return len(dueCounts) > 0 && (s.awaitsNodes || !s.areAllDelayed(dueCounts)) }
-	if !canStart() {
-		return
-	}
-	isOwner := s.config.Storage.IsErasureOwner(ctx)
-	maps.DeleteFunc(dueCounts, func(tenantID string, _ int) bool { return !isOwner && !s.isRepetitionDue[tenantID] })
-	if !canStart() {
+	if len(dueCounts) == 0 || !s.awaitsNodes && s.areAllDelayed(dueCounts) || !s.config.Storage.IsErasureOwner(ctx) {
 		return
 	}
 	nodeError := s.checkNodes(ctx)
 	if s.awaitsNodes = nodeError != nil; s.awaitsNodes && s.areAllDelayed(dueCounts) {
 		return
 	}
-	var started tenant.Erasure
-	if isOwner {
-		var err error
-		if started, err = s.startErasure(ctx); err != nil {
-			s.reportFailure(ctx, err)
-			for tenantID, dueCount := range dueCounts {
-				s.delayRetry(tenantID, dueCount)
-			}
+	started, err := s.startErasure(ctx)
+	if err != nil {
+		s.reportFailure(ctx, err)
+		for tenantID, dueCount := range dueCounts {
+			s.delayRetry(tenantID, dueCount)
 		}
 	}
 	var removals []*removal
 	for tenantID, lifecycle := range started.Tenants {
 		if !s.isRunning[tenantID] {
 			removals = append(removals, &removal{tenantID: tenantID, lifecycle: lifecycle})
-		}
-	}
-	for tenantID := range s.isRepetitionDue {
-		if _, isStarted := started.Tenants[tenantID]; !isStarted && !s.isRunning[tenantID] {
-			removals = append(removals, &removal{tenantID: tenantID, lifecycle: s.config.Settings.GetLifecycle(tenantID), isRepetition: true})
 		}
 	}
 	if len(removals) == 0 {
@@ -154,11 +127,7 @@ func (s *scheduler) finishCompletedRemovals(ctx context.Context) {
 	for _, current := range removals {
 		delete(s.isRunning, current.tenantID)
 		if current.err == nil {
-			if s.isRepetitionDue[current.tenantID] {
-				s.config.Logger.Info("repeated the removal for deleted lines that arrived late", "tenant", current.tenantID)
-			}
 			delete(s.retries, current.tenantID)
-			delete(s.isRepetitionDue, current.tenantID)
 		} else {
 			failures.Add(fmt.Errorf("tenant %q: %w", current.tenantID, current.err))
 			s.delayRetry(current.tenantID, current.dueCount)

@@ -3,8 +3,8 @@ package erasure
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/model"
@@ -26,7 +26,10 @@ type tenantTask struct {
 
 // SweepAll removes all published entries that a stream retention has expired, or that a processed request selects.
 func (s *Service) SweepAll(ctx context.Context, deletionDelay time.Duration) error {
-	return s.sweepTenants(ctx, s.config.Settings.ListSweptTenants(), tenantTask{IsForced: true, DeletionDelay: deletionDelay}, func(string) {})
+	tenantIDs := s.config.Settings.ListSweptTenants()
+	return parallel.Runner{}.RunTasks(len(tenantIDs), maxParallelTenants, func(index int) error {
+		return s.callOwner(ctx, tenantTask{Tenant: tenantIDs[index], IsForced: true, DeletionDelay: deletionDelay})
+	})
 }
 
 // sweepIdleTenants omits the tenants whose previous sweep has not ended, so that a slow one delays no other.
@@ -35,36 +38,39 @@ func (s *Service) sweepIdleTenants(ctx context.Context) {
 		_, isRunning := s.sweptTenants.LoadOrStore(tenantID, nil)
 		return isRunning
 	})
-	s.reportFailure(ctx, s.sweepTenants(ctx, tenantIDs, tenantTask{DeletionDelay: s.config.DeletionDelay},
-		func(tenantID string) { s.sweptTenants.Delete(tenantID) }))
+	s.reportFailure(ctx, s.sweepTenants(ctx, tenantIDs, func(tenantID string) { s.sweptTenants.Delete(tenantID) }))
 }
 
-func (s *Service) sweepTenants(ctx context.Context, tenantIDs []string, template tenantTask, finishTenant func(tenantID string)) error {
-	return parallel.Runner{}.RunTasks(len(tenantIDs), maxParallelTenants, func(index int) error {
-		task := template
-		task.Tenant = tenantIDs[index]
-		defer finishTenant(task.Tenant)
-		return s.callOwner(ctx, task)
-	})
-}
-
-// findLateEntries looks for entries of processed requests in the level-0 objects, and then in the tenants' objects, to which they move.
+// findLateEntries sweeps the tenants with a processed request.
 func (s *Service) findLateEntries(ctx context.Context) error {
+	return s.sweepTenants(ctx, slices.DeleteFunc(s.config.Settings.ListSweptTenants(), func(tenantID string) bool {
+		return len(s.config.Settings.ListProcessedDeletions(tenantID)) == 0
+	}), func(string) {})
+}
+
+// sweepTenants looks for entries of processed requests in the level-0 objects, and then sweeps the tenants' objects, to which they move.
+func (s *Service) sweepTenants(ctx context.Context, tenantIDs []string, finishTenant func(tenantID string)) error {
 	deletions := map[string]model.Deletions{}
-	for _, tenantID := range s.config.Settings.ListSweptTenants() {
-		if processed := s.config.Settings.GetLifecycle(tenantID).ListProcessedDeletions(); len(processed) > 0 {
+	for _, tenantID := range tenantIDs {
+		if processed := s.config.Settings.ListProcessedDeletions(tenantID); len(processed) > 0 {
 			deletions[tenantID] = processed
 		}
 	}
-	if len(deletions) == 0 {
-		return nil
-	}
-	failures, err := s.config.Storage.CheckLevel0(ctx, deletions)
-	for tenantID := range failures {
-		s.lateTenants.Store(tenantID, nil)
-		delete(deletions, tenantID)
-	}
-	return errors.Join(err, s.sweepTenants(ctx, slices.Sorted(maps.Keys(deletions)), tenantTask{DeletionDelay: s.config.DeletionDelay}, func(string) {}))
+	search, listError := s.config.Storage.StartLevel0Search(ctx, deletions)
+	return errors.Join(listError, parallel.Runner{}.RunTasks(len(tenantIDs), maxParallelTenants, func(index int) error {
+		tenantID := tenantIDs[index]
+		defer finishTenant(tenantID)
+		isFound, err := search.HasDeletedEntry(ctx, tenantID)
+		if isFound {
+			err = s.repeatErasure(ctx, tenantID)
+		}
+		return errors.Join(err, s.callOwner(ctx, tenantTask{Tenant: tenantID, DeletionDelay: s.config.DeletionDelay}))
+	}))
+}
+
+func (s *Service) repeatErasure(ctx context.Context, tenantID string) error {
+	s.config.Logger.Info("repeating the removal for deleted lines that arrived late", "tenant", tenantID)
+	return s.config.Settings.RepeatErasure(ctx, tenantID)
 }
 
 // callOwner runs task on the node that also compacts the tenant, so that the two do not conflict. If that fails, this node repeats it.
@@ -119,9 +125,20 @@ func (s *Service) sweepTenant(ctx context.Context, task tenantTask) (removedCoun
 	if job.Deletions, job.CheckPrecondition, err = s.config.Settings.ReadRemovableDeletions(ctx, task.Tenant, now); err != nil {
 		return 0, err
 	}
-	// A late entry has passed a WAL and a level-0 object, and any node may have cached it.
-	job.ProcessedDeletions = s.config.Settings.GetLifecycle(task.Tenant).ListProcessedDeletions()
-	job.ReportLateEntry = func() { s.lateTenants.Store(task.Tenant, nil) }
+	// A late entry has passed a WAL and a level-0 object, and any node may have cached it. It is the only evidence of that, so
+	// its removal follows repeatErasure.
+	var hasLateEntry atomic.Bool
+	job.ProcessedDeletions = s.config.Settings.ListProcessedDeletions(task.Tenant)
+	job.ReportLateEntry = func() { hasLateEntry.Store(true) }
+	checkUnchanged := job.CheckPrecondition
+	job.CheckPrecondition = func(ctx context.Context) error {
+		if err := checkUnchanged(ctx); err != nil || !hasLateEntry.Load() {
+			return err
+		}
+		err := s.repeatErasure(ctx, task.Tenant)
+		hasLateEntry.Store(err != nil)
+		return err
+	}
 	removedCount, err = s.config.Storage.PurgeTenant(ctx, job)
 	// An upload that was in progress during the pass may have ended since.
 	if s.config.Settings.GetLifecycle(task.Tenant).State == tenant.StateDeleted {

@@ -12,8 +12,11 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/parallel"
 	"ringlog/internal/storage/merge"
 )
+
+var errDeletedEntries = errors.New("still has deleted lines")
 
 // CheckLevel0 returns an error for each tenant of which a level-0 object has a deleted entry, or an unreadable section that may
 // have one, such as a quarantined record.
@@ -40,6 +43,56 @@ func (p *Purger) FindOverlappingLevel0(ctx context.Context, deletionsByTenant ma
 		}
 		return nil
 	})
+}
+
+// Level0Search holds the sections of the level-0 objects that overlap a deletion of their tenant. It is safe for concurrent use.
+type Level0Search struct {
+	purger    *Purger
+	deletions map[string]model.Deletions
+	sections  map[string][]level0Section
+}
+
+type level0Section struct {
+	object  catalog.Level0Info
+	summary model.Section
+}
+
+// StartLevel0Search reads only footers, and nothing if deletionsByTenant is empty. After an error, the result lacks some objects.
+func (p *Purger) StartLevel0Search(ctx context.Context, deletionsByTenant map[string]model.Deletions) (*Level0Search, error) {
+	search := &Level0Search{p, deletionsByTenant, map[string][]level0Section{}}
+	if len(deletionsByTenant) == 0 {
+		return search, nil
+	}
+	var mutex sync.Mutex
+	_, err := p.checkAllSections(ctx, func(info catalog.Level0Info, section model.Section) error {
+		if deletionsByTenant[section.Tenant].Overlaps(section.TimeRange) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			search.sections[section.Tenant] = append(search.sections[section.Tenant], level0Section{info, section})
+		}
+		return nil
+	})
+	return search, err
+}
+
+// HasDeletedEntry evaluates the deletions of tenant on its sections. If none has a match, the error names those that are unreadable.
+func (s *Level0Search) HasDeletedEntry(ctx context.Context, tenant string) (bool, error) {
+	if len(s.sections[tenant]) == 0 {
+		return false, nil
+	}
+	exclusions, err := logql.CompileDeletions(s.deletions[tenant])
+	if err != nil {
+		return false, err
+	}
+	var failures parallel.ErrorSummary
+	for _, stored := range s.sections[tenant] {
+		err := s.purger.checkSection(ctx, stored.object, stored.summary, exclusions)
+		if errors.Is(err, errDeletedEntries) {
+			return true, nil
+		}
+		failures.Add(err)
+	}
+	return false, failures.Err()
 }
 
 // checkAllSections returns, by tenant, an error of check for a section of a level-0 object.
@@ -100,7 +153,7 @@ func (p *Purger) checkSection(ctx context.Context, info catalog.Level0Info, sect
 	}
 	excludedCount, err := p.Merger.CountExcludedEntries(ctx, merge.Section{Key: info.Key, Summary: section}, exclusions)
 	if err == nil && excludedCount > 0 {
-		return fmt.Errorf("object %s still has deleted lines of tenant %q", info.Key, section.Tenant)
+		return fmt.Errorf("object %s %w of tenant %q", info.Key, errDeletedEntries, section.Tenant)
 	}
 	return p.ignorePublished(ctx, info, err)
 }

@@ -10,7 +10,11 @@ active tenant had the previous owner's rules.
 **Fix.** A backup also reads the settings first, and omits the rules of each tenant that was deleted or resumed by the time of its copy
 of the settings. Starting again instead could starve a long backup.
 
-**Cost.** Two more reads of the settings. Rules that the next owner stores during the backup are only in the next one. A salvaged copy
-has no such check.
+**Cost.** Two more reads of the settings. Rules that the next owner stores during the backup are only in the next one.
 
-**Tests.** `TestBackupGivesTheNextOwnerNoRulesOfThePreviousOne`.
+**A salvaged copy** has no earlier settings to compare. From cluster version 2, an erasure therefore records the version of the emptied rules in
+the deletion's request, with one more change of the settings. Every restore empties older rules, and deletes the tenant's stored alerts.
+A deletion from before `finalize-upgrade` has no such record.
+
+**Tests.** `TestBackupGivesTheNextOwnerNoRulesOfThePreviousOne`, `TestBackupThatIsPausedAcrossAChangeOfTheOwnerRestoresConsistentRules`,
+`TestSalvageGivesTheNextOwnerNoRulesOfThePreviousOne`.

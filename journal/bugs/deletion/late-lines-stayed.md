@@ -4,10 +4,17 @@
 
 **Cause.** Nothing looked for them after the return, and a sweep ran only the step for the tenant's objects.
 
-**Fix.** A node that has missed a pass, or has crashed, checks the level-0 objects and sweeps the tenants with processed requests. Whoever finds an entry of such a request repeats the whole pass for its tenant.
+**Fix.** A node that has missed a pass, or has crashed, checks the level-0 objects and sweeps the tenants with processed requests.
 
-**Remains.** An upload cannot be fenced, so the text is stored for some seconds. A PUT that arrives still later waits for the sweep or the garbage collection.
+**Second find.** A tester showed that a restart canceled the repeated pass, which was due only in one node's memory. Now each periodic sweep
+checks the level-0 objects too, including for a previous owner's lines with timestamps after its deletion. Whoever finds an entry stores the
+requests as unprocessed before it removes that. This replaces the separate mechanism for repetitions.
 
-**Cost.** While processed requests exist, a start after a crash reads the footers of all level-0 objects and sweeps their tenants.
+**Remains.** S3 cannot refuse a PUT that was signed before the deletion and names a new key, so no fix can keep the text out. It stays until the
+next sweep or, if no manifest lists it, the next garbage collection. Collecting in each sweep would list all objects of each such tenant.
 
-**Test.** `TestReplacedNodeErasesItsWALWhenItReturns`, `TestLateUploadOfDeletedLinesIsHiddenAndSwept`.
+**Cost.** While a processed request exists, one node reads the footers of all level-0 objects in each sweep. A status can return to `received`,
+and `resume` then gets 409.
+
+**Tests.** `TestReplacedNodeErasesItsWALWhenItReturns`, `TestLateLevel0ObjectIsRemovedWithoutAnOperator`,
+`TestRunningPassDoesNotFinishARequestThatIsDueAgain`, and `TestLateUploadOfDeletedLinesIsHiddenAndSwept` with its expected failure.
