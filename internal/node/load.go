@@ -24,7 +24,7 @@ const loadProbeTimeout = 4 * time.Second
 func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 	self := s.server.GetPeer()
 	monitor := peer.NewMonitor(peer.MonitorConfig{
-		Self: self, Table: s.peers, ReadUsage: s.scheduler.ReadUsage, MeasureSpeed: sched.MeasureSpeed,
+		Self: self, Table: s.peers, ReadUsage: s.scheduler.ReadUsage, MeasureSpeed: s.scheduler.MeasureSpeed,
 		GetSyncTime: func() time.Duration {
 			if s.ingester == nil {
 				return 0

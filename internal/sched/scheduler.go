@@ -8,7 +8,7 @@
 // signal. Unlike a CPU percentage, it is valid under a CPU quota and with stolen time.
 //
 // A holder never waits for anything else: not for I/O, memory, a cache load or a second slot. It reserves memory first,
-// and wraps any other wait in Slot.RunBlocking. Slots therefore take part in no deadlock.
+// and wraps any other wait in Slot.RunBlocking or Slot.RunDiskRead. Slots therefore take part in no deadlock.
 //
 // A nil *Scheduler grants a nil *Slot at once, whose methods only observe cancellation. It reads no clock and starts no
 // goroutine, which suits the deterministic simulation.
@@ -17,13 +17,14 @@ package sched
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/sched/fairqueue"
 )
 
 // maxClockStep bounds the time that the scheduler counts between two of its operations. While a slot is held they are
-// about a timeSlice apart, so a longer gap means that the process was paused, which is neither usage nor queueing delay.
+// about a timeSlice apart, so a longer gap means that the process was paused, which is neither a tenant's usage nor queueing delay.
 const maxClockStep = 50 * time.Millisecond
 
 // Request describes the work for which a slot is acquired.
@@ -41,6 +42,8 @@ type Scheduler struct {
 	// Tests replace these two functions.
 	getProcessorCount func() int
 	pollNetwork       func()
+	// mayBeThrottled is set by a pause during urgent work, and cleared by a high result of MeasureSpeed.
+	mayBeThrottled atomic.Bool
 
 	mutex sync.Mutex
 	// heldCount counts the holders whose slots were granted in this epoch. See releaseOverrunSlots.
@@ -56,7 +59,7 @@ type Scheduler struct {
 	now, lastTick time.Duration
 	// timeUntilPoll is the slot time that remains before the next call of pollNetwork.
 	timeUntilPoll time.Duration
-	// urgentTime is the integral over now of the fraction of the slots that urgentCount tasks can fill.
+	// urgentTime is the integral over real time, including pauses, of the fraction of the slots that urgentCount tasks can fill.
 	urgentTime  time.Duration
 	urgentCount int
 }
@@ -132,9 +135,12 @@ func getCause(ctx context.Context) error {
 
 func (s *Scheduler) advanceClock() {
 	tick := time.Since(s.startTime)
-	step := min(tick-s.lastTick, maxClockStep)
-	s.now += step
-	s.urgentTime += step * time.Duration(min(s.urgentCount, s.slotCount)) / time.Duration(s.slotCount)
+	gap := tick - s.lastTick
+	s.now += min(gap, maxClockStep)
+	if gap >= minQuotaPause && s.urgentCount > 0 {
+		s.mayBeThrottled.Store(true)
+	}
+	s.urgentTime += gap * time.Duration(min(s.urgentCount, s.slotCount)) / time.Duration(s.slotCount)
 	s.lastTick = tick
 }
 

@@ -18,7 +18,8 @@ func TestOnlyOtherProcessesLowerTheSpeed(t *testing.T) {
 			}
 			return time.Unix(0, 0).Add(elapsed)
 		}
-		if actual := measureSpeed(advanceClock, func() time.Duration { return cpuTime }, 1); math.Abs(actual-expected) > 0.01 {
+		scheduler := &Scheduler{getProcessorCount: func() int { return 1 }}
+		if actual := scheduler.measureSpeed(advanceClock, func() time.Duration { return cpuTime }); math.Abs(actual-expected) > 0.01 {
 			t.Errorf("other goroutines ran for %s in a gap of %s: expected a speed of %.2f, actual %.2f", gapCPUTime, gap, expected, actual)
 		}
 	}

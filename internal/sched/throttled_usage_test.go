@@ -1,15 +1,12 @@
 package sched
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"ringlog/internal/knownbug"
 )
 
 // A CPU quota lets the process run for 15 ms of each 100 ms. peer.Monitor measures the speed only from a saturation of 0.75.
-func TestThrottledProcessWithUrgentWorkIsSaturated(t *testing.T) {
+func TestThrottledProcessWithUrgentWorkIsSaturatedAndSlow(t *testing.T) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
 		const period, runningTime, periodCount = 100 * time.Millisecond, 15 * time.Millisecond, 20
 		slot, err := scheduler.Acquire(t.Context(), Request{Class: Push})
@@ -25,11 +22,27 @@ func TestThrottledProcessWithUrgentWorkIsSaturated(t *testing.T) {
 			time.Sleep(period - runningTime)
 			busyTime, _, _ = scheduler.ReadUsage()
 		}
-		knownbug.Expect(t, "A node under a CPU quota stays ready", func() error {
-			if saturation := busyTime.Seconds() / (periodCount * period).Seconds(); saturation < 0.75 {
-				return fmt.Errorf("the saturation is %.2f, expected at least 0.75", saturation)
+		if saturation := busyTime.Seconds() / (periodCount * period).Seconds(); saturation < 0.75 {
+			t.Errorf("the saturation is %.2f, expected at least 0.75", saturation)
+		}
+		// Each measurement starts with a running phase, as a timer that has expired in a pause does.
+		measureSpeed := func(runningTime time.Duration) (speed float64, elapsed time.Duration) {
+			speed = scheduler.measureSpeed(func() time.Time {
+				if elapsed += maxRunningGap; elapsed%period > runningTime {
+					elapsed += period - elapsed%period
+				}
+				return time.Unix(0, 0).Add(elapsed)
+			}, func() time.Duration { return 0 })
+			return speed, elapsed
+		}
+		for range 3 {
+			if speed, _ := measureSpeed(runningTime); speed >= 0.2 {
+				t.Errorf("the speed is %.2f, expected about 0.15", speed)
 			}
-			return nil
-		})
+		}
+		measureSpeed(period)
+		if speed, elapsed := measureSpeed(period); speed < 0.99 || elapsed > 2*speedRunningTime {
+			t.Errorf("without the quota, the speed is %.2f after %s, expected 1 after %s", speed, elapsed, speedRunningTime)
+		}
 	})
 }
