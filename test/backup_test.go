@@ -88,7 +88,12 @@ func TestSalvageOfACopyOfABusyClusterKeepsEveryFlushedLine(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			production.runAdmin(t, "restore", "--salvage", "--confirm", "--bucket", external.URL, "--bucket-credentials-file", external.CredentialsFile).requireExit(0)
+			startTime := time.Now()
 			restored := startOnBucket(t, external)
+			const maxRecoveryWait = 15 * time.Second // After that, a node is ready although its ring is recovering.
+			if time.Since(startTime) < maxRecoveryWait {
+				restored.getClient(t, 0, "acme").queryLines(`{app="a"}`)
+			}
 			for tenant, pushed := range linesByTenant {
 				client := restored.getClient(t, 0, tenant)
 				waitUntil(t, "the copy answers "+tenant, func() bool { return client.get("query_range", `query={app="a"}`).statusCode == http.StatusOK })

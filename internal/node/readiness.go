@@ -17,7 +17,11 @@ const (
 	readinessPollInterval   = 50 * time.Millisecond
 	readinessReportInterval = 5 * time.Second
 	faultPollInterval       = 200 * time.Millisecond
+	// maxRecoveryWait bounds the delay of readiness by a recovery. One that needs a repair must not keep pushes and operators out.
+	maxRecoveryWait = 15 * time.Second
 )
+
+var errRecovering = errors.New("the ring was rebuilt or restored, and answers no query yet")
 
 // readiness is the state behind /ready, which tells a rolling update that it may stop the next node.
 //
@@ -84,10 +88,13 @@ func (s *services) watchLocalFaults(ctx context.Context) error {
 
 // waitUntilReady returns when the node is first ready or ctx ends, and logs periodically what it waits for.
 func (s *services) waitUntilReady(ctx context.Context) error {
+	var caughtUpTime time.Time
 	for reportTime := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, readinessPollInterval) {
 		err := s.checkStart(ctx)
 		if err != nil {
 			err = errors.Join(err, s.rings.CheckPeersUpgraded())
+		} else if caughtUpTime = cmp.Or(caughtUpTime, time.Now()); s.rings.Current().Recovering && time.Since(caughtUpTime) < maxRecoveryWait {
+			err = errRecovering
 		}
 		s.readiness.startError.Store(&err)
 		if err == nil {
