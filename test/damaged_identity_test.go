@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
+	"ringlog/internal/nodekey"
 )
 
 func TestNodeWithDamagedIdentityAndOwnerFilesRejoins(t *testing.T) {
@@ -22,6 +22,15 @@ func TestNodeWithDamagedIdentityAndOwnerFilesRejoins(t *testing.T) {
 	for _, name := range []string{"identity", "wal/owner"} {
 		requireNoError(t, os.Truncate(filepath.Join(damaged.DataDirectory, name), 10))
 	}
-	knownbug.Expect(t, "A damaged identity needs an operator", func() error { return tryStart(t, damaged) })
-	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
+	// A key that the bucket does not know is that of another cluster's directory.
+	keyPath := filepath.Join(damaged.DataDirectory, nodekey.FileName)
+	requireNoError(t, os.Rename(keyPath, keyPath+".saved"))
+	_, err := nodekey.LoadDiskKey(damaged.DataDirectory)
+	requireNoError(t, err)
+	requireRefusedStart(t, damaged, "unknown cluster")
+	requireNoError(t, os.Rename(keyPath+".saved", keyPath))
+
+	requireNoError(t, tryStart(t, damaged))
+	cluster.Nodes[1].Kill()
+	requireEqual(t, []string{"line"}, cluster.getClient(t, 0, "acme").queryLines(`{app="a"}`))
 }

@@ -3,11 +3,13 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/model"
+	"ringlog/internal/nodekey"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
@@ -20,6 +22,36 @@ func getDefaultNodeID(directory string) model.NodeID {
 	recorded, _ := ingester.ReadDiskIdentity(directory)
 	hostname, _ := os.Hostname()
 	return cmp.Or(recorded.NodeID, model.NodeID(hostname))
+}
+
+// openDisk identifies a directory that has lost its identity and owner files by the registration that has its disk key.
+func (n *node) openDisk(ctx context.Context, s *services) (*ingester.Disk, error) {
+	directory := n.config.DataDirectory
+	disk, openErr := ingester.OpenDisk(directory)
+	if !errors.Is(openErr, ingester.ErrUnknownOwner) {
+		return disk, openErr
+	}
+	diskKey, err := nodekey.ReadDiskFingerprint(directory)
+	if diskKey == "" {
+		return nil, errors.Join(openErr, err)
+	}
+	var clusterID string
+	var nodeID model.NodeID
+	if err := n.retryStartStep(ctx, "find the owner of the data directory", func(ctx context.Context) (err error) {
+		if nodeID, err = ring.FindIngesterByDiskKey(ctx, s.bucket, diskKey, s.identity.ID); err == nil {
+			clusterID, err = identity.ReadID(ctx, s.bucket)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if nodeID == "" {
+		return nil, openErr
+	}
+	if n.hasDefaultID {
+		s.identity.ID = nodeID
+	}
+	return ingester.OpenDiskWithOwner(directory, clusterID, nodeID)
 }
 
 // checkDirectoryOwner fails if the data directory belongs to another node or cluster, whatever the node's roles. If the

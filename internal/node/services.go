@@ -206,7 +206,7 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 		return err
 	}
 	if config.Roles.Has(ring.RoleIngester) {
-		if s.disk, err = ingester.OpenDisk(config.DataDirectory); err != nil {
+		if s.disk, err = n.openDisk(ctx, s); err != nil {
 			return err
 		}
 		s.startToken = s.disk.StartToken()

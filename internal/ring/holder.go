@@ -11,18 +11,33 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
+	"ringlog/internal/nodekey"
 )
 
 // FindStartToken returns the node whose last or previous start had startToken, or "" if there is none. That shows the
 // owner of a data directory that records no ID. Usually it is likelyID, and no other registration is read.
 func FindStartToken(ctx context.Context, store bucket.Bucket, startToken string, likelyID model.NodeID) (model.NodeID, error) {
+	return findRegistration(ctx, store, likelyID, func(current storedRegistration) bool {
+		return current.StartToken == startToken || current.PreviousStartToken == startToken
+	})
+}
+
+// FindIngesterByDiskKey is FindStartToken for the node whose last start had diskKey and the ingester role. A start without that
+// role registers the key without having checked whose WAL the directory holds.
+func FindIngesterByDiskKey(ctx context.Context, store bucket.Bucket, diskKey nodekey.Fingerprint, likelyID model.NodeID) (model.NodeID, error) {
+	return findRegistration(ctx, store, likelyID, func(current storedRegistration) bool {
+		return current.Node.DiskKey == diskKey && current.Node.Roles.Has(RoleIngester)
+	})
+}
+
+func findRegistration(ctx context.Context, store bucket.Bucket, likelyID model.NodeID, isMatch func(storedRegistration) bool) (model.NodeID, error) {
 	modificationTimes, err := ListRegistrations(ctx, store)
 	if err != nil {
 		return "", err
 	}
 	for _, id := range append([]model.NodeID{likelyID}, slices.Sorted(maps.Keys(modificationTimes))...) {
 		current, err := newRegistrationDocument(store, id, document.Environment{}).Read(ctx, registrationSnapshot{})
-		if err != nil || current.Value.StartToken == startToken || current.Value.PreviousStartToken == startToken {
+		if err != nil || isMatch(current.Value) {
 			return id, err
 		}
 	}

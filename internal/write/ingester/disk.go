@@ -68,7 +68,11 @@ type stateFile struct {
 }
 
 // OpenDisk creates and locks the data directory. It changes no existing file, since the start may yet be refused.
-func OpenDisk(directory string) (*Disk, error) {
+func OpenDisk(directory string) (*Disk, error) { return OpenDiskWithOwner(directory, "", "") }
+
+// OpenDiskWithOwner is OpenDisk for a caller that has other proof of the owner after ErrUnknownOwner. clusterID and nodeID stand in
+// for the owner file, so the replicas keep their records, and catch up from both peers.
+func OpenDiskWithOwner(directory, clusterID string, nodeID model.NodeID) (*Disk, error) {
 	disk := &Disk{directory: directory, startToken: rand.Text()}
 	if err := (vfs.OS{}).MakeDirectory(directory); err != nil {
 		return nil, err
@@ -83,6 +87,9 @@ func OpenDisk(directory string) (*Disk, error) {
 	}
 	if err := disk.readIdentity(); err != nil {
 		return nil, errors.Join(err, disk.Close())
+	}
+	if !disk.hasIdentityFile && disk.owner.ClusterID == "" && clusterID != "" {
+		disk.identity.ClusterID, disk.identity.NodeID = clusterID, nodeID
 	}
 	if err := disk.checkOrigin(); err != nil {
 		return nil, errors.Join(err, disk.Close())

@@ -12,8 +12,11 @@ import (
 	"ringlog/internal/wal"
 )
 
+// ErrUnknownOwner is wrapped by the error of OpenDisk for a directory that has data, and neither an identity nor an owner file.
+var ErrUnknownOwner = errors.New("has data of an unknown cluster")
+
 // ownerFile repeats the owner that the identity file names. Records and notices name no cluster, so a directory that has
-// some, and neither file, is refused.
+// some, and neither file, needs other proof.
 type ownerFile struct {
 	ClusterID string
 	NodeID    model.NodeID
@@ -51,15 +54,15 @@ func (d *Disk) checkOrigin() error {
 		return fmt.Errorf("data directory %s mixes the files of node %q of cluster %s with the WAL of node %q of cluster %s",
 			d.directory, d.identity.NodeID, d.identity.ClusterID, d.owner.NodeID, d.owner.ClusterID)
 	}
-	if d.hasIdentityFile || d.owner.ClusterID != "" {
+	if d.hasIdentityFile || d.identity.ClusterID != "" {
 		return nil
 	}
 	notices, _ := fs.Glob(os.DirFS(d.getReplicaDirectory()), "*"+noticeSuffix) // The pattern is valid.
 	if len(notices) == 0 && !wal.MayHaveEntries(d.getWALDirectory()) {
 		return nil
 	}
-	return fmt.Errorf("data directory %s has data of an unknown cluster, because %s and %s are missing or corrupt: "+
-		"restore one of them, or start with an empty directory while the node's peers are running", d.directory, d.getIdentityPath(), d.getOwnerPath())
+	return fmt.Errorf("data directory %s %w, because %s and %s are missing or corrupt: "+
+		"restore one of them, or start with an empty directory while the node's peers are running", d.directory, ErrUnknownOwner, d.getIdentityPath(), d.getOwnerPath())
 }
 
 // saveOwner writes the owner file unless it is current.
