@@ -152,6 +152,9 @@ func TestImportOfAWholeMillisecondOfAFineClockStoresItOnce(t *testing.T) {
 	for _, tenant := range []string{"source", "with-agent"} {
 		requireNoError(t, f.newClient(tenant).Push(t.Context(), body, ""))
 	}
+	unverified := migration.Import{Server: f.newClient("with-agent"), SkipsVerification: true, ReportProgress: func(migration.Progress) {}}
+	_, err := unverified.PushRows(t.Context(), strings.NewReader(f.exportAll("source")))
+	requireNoError(t, err)
 	f.requireImport("with-agent", f.exportAll("source"))
 	f.requireImport("overlap", f.exportAll("source"))
 	f.requireImport("overlap", f.exportRange("source", `{app="a"}`, 1e6, importedDuration))

@@ -40,7 +40,7 @@ type ImportResult struct {
 // The identities of the entries depend only on the rows, so a repeated import stores nothing twice. Entries that the server
 // rejects, or that fail the verification, do not stop it, and give an error at the end.
 func (i Import) PushRows(ctx context.Context, input io.Reader) (ImportResult, error) {
-	r := importRun{Import: i, verifier: verifier{server: i.Server.WithStoredBytes(), isStopped: i.SkipsVerification}}
+	r := importRun{Import: i, verifier: verifier{server: i.Server.WithStoredBytes(), skipsComparison: i.SkipsVerification}}
 	err := r.pushInput(ctx, input)
 	if r.rejectedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the server rejected %d of %d lines; first cause: %s", r.rejectedCount, r.pushedCount, r.firstCause))

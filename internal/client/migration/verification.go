@@ -23,6 +23,8 @@ var errTooManyOtherLines = errors.New("the tenant has too many other lines in th
 type verifier struct {
 	server    *client.Client
 	isStopped bool
+	// skipsComparison leaves only omitAgentEntries.
+	skipsComparison bool
 	// pending holds the entries whose timestamp continues in the next batch.
 	pending               []importedEntry
 	entryCount, readCount int64
@@ -79,7 +81,7 @@ func (v *verifier) getError() error {
 
 // verifyBatch checks batch, which is stored. next is the entry that follows it, or nil.
 func (v *verifier) verifyBatch(ctx context.Context, batch []importedEntry, next *importedEntry) {
-	if v.isStopped {
+	if v.isStopped || v.skipsComparison {
 		return
 	}
 	v.pending = append(v.pending, batch...)
@@ -124,6 +126,7 @@ func (v *verifier) omitAgentEntries(ctx context.Context, batch []importedEntry) 
 	}
 	ties, err := v.readTies(ctx, candidates)
 	if err != nil {
+		v.isStopped = v.skipsComparison && status.GetCode(err) == status.PermissionDenied
 		return batch // The verification reports a lasting error, and repeated lines.
 	}
 	return slices.DeleteFunc(slices.Clone(batch), func(entry importedEntry) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
+	"ringlog/internal/write/firstarrival"
 )
 
 // RestoreOptions selects what Restore copies. The zero value selects the newest backup, which must be intact.
@@ -136,6 +138,10 @@ func copyEntries(ctx context.Context, source, target bucket.Bucket, entries []En
 		case isDamage(err) && allowsDamage && isDataKey(entry.Key):
 			omittedKeys.Store(entry.Key, true)
 			reporter.Printf("Warning: %v. Searches that need %s fail until you run 'ringlog admin abandon-object'.", err, entry.Key)
+			return nil
+		case isDamage(err) && allowsDamage && strings.HasPrefix(entry.Key, firstarrival.KeyPrefix):
+			omittedKeys.Store(entry.Key, true)
+			reporter.Printf("Warning: %v. A resend of one push without timestamps is stored again.", err)
 			return nil
 		case isDamage(err):
 			return addDamageAdvice(err)

@@ -28,7 +28,7 @@ type Area struct {
 	// LoadSnapshot reads and validates a root and its pages with Get, and returns the data objects that they list. A backup
 	// stores the bytes that it has read from areas with IsBackedUp. It must not write.
 	LoadSnapshot func(ctx context.Context, store bucket.Bucket, rootKey string) ([]catalog.Object, error)
-	// HasOwnVerification is set if package verify has a check of the roots. Otherwise it calls LoadSnapshot for each.
+	// HasOwnVerification is set if package verify has a check of the roots, or they need none. Otherwise it calls LoadSnapshot for each.
 	HasOwnVerification bool
 	// FinishRestore, if not nil, runs on a restored bucket before any node does. It must be safe to repeat.
 	FinishRestore func(ctx context.Context, store bucket.Bucket) error
@@ -67,7 +67,11 @@ var Areas = []Area{
 		FinishRestore: ruler.FinishRestore, FinishSalvage: ruler.FinishRestore,
 	},
 	{Prefix: audit.KeyPrefix, IsBackedUp: true, ListRoots: audit.ListKeys, LoadSnapshot: newDocumentLoader(audit.VerifyObject)},
-	{Prefix: firstarrival.KeyPrefix, DeleteTenant: firstarrival.DeleteTenant},
+	// An arrival is stored before the entries that have it, so it is read after the manifests.
+	{
+		Prefix: firstarrival.KeyPrefix, IsBackedUp: true, HasOwnVerification: true, DeleteTenant: firstarrival.DeleteTenant,
+		ListRoots: firstarrival.ListNewestKeys, LoadSnapshot: newDocumentLoader(firstarrival.ReadObject),
+	},
 	// The alerts of the rules.
 	{Prefix: "rules/"},
 	{Prefix: "settings/", IsBackedUp: true, HasOwnVerification: true, ListRoots: listSettings, LoadSnapshot: loadSettings},

@@ -14,7 +14,6 @@ validates it like any timestamp. The objects last for the tenant's retention. Th
 | Refusing the push | Agents discard a batch after 400 |
 
 **Cost.** Only for pushes with a key and an entry without a timestamp: a PUT, a second decoding, and 503 while the bucket is unreachable. A review found [two more costs](keyed-pushes-delayed-other-tenants.md).
-A client that sends one constant key now has its equal pushes without timestamps stored once, as those with timestamps are. Backups and moves omit the objects, so a resend across
-a restore or a move is stored again.
+A client that sends one constant key now has its equal pushes without timestamps stored once, as those with timestamps are. Backups and moves [first omitted the objects](../backup/restore-forgot-first-arrivals.md).
 
 **Tests.** `TestI1KeyedPushWithoutTimestampsIsStoredOnce`, `TestI1ConcurrentAttemptsGetOneArrival`, `TestFirstArrivalIsTheTimeOfEntriesWithoutOne`.

@@ -1,0 +1,25 @@
+# Overlapping imports repeated lines
+
+**Found by** the developers (models), as what the [fix for imports](import-repeated-lines.md) had left.
+
+| Input | Result |
+| --- | --- |
+| With `--no-verify`, a whole millisecond of a fine clock that an agent had sent | Fixed. The flag also turned off the query that finds such lines. It now omits only the comparison |
+| Rows without a header | No fix exists |
+| Exports of Loki by different URLs or tokens | No fix exists |
+| A line with a coarse timestamp that an agent has sent | No fix exists |
+| Exports of version 1 | A fix would repeat more lines than it saves |
+
+**Why no fix exists.** Take two inputs that both have the line L, with one stream and one coarse timestamp. In one history, they are overlapping reads of one event, and L must
+be stored once. In the other, they come from two sources, such as two replicas of a service with separate log stores, which each logged L in that millisecond. L must then be
+stored twice. Rows without a header are the same bytes in both histories. So are two exports of Loki: their headers differ in a hash of the URL and the token, and
+no response that an export reads names the cluster and the tenant. An agent's push names no source at all. Any rule is wrong in one history, and Ringlog takes the one that loses no
+line. The verification reports the surplus.
+
+**Version 1.** Its header has a source, so the identities of version 2 could apply. But `b4d8a7ee` has imported these files with a hash of each batch as the origin, and nothing in the file
+says whether that has happened. With other identities, repeating such an import would store all its coarse lines twice. Omitting the lines that a query finds would avoid that, but
+loses the second source's L above, since a query does not return origins. Export again after `finalize-upgrade`, which gives version 2.
+
+**Cost.** With `--no-verify`, one query for each batch that mixes whole and fine milliseconds in a stream.
+
+**Tests.** `TestImportOfAWholeMillisecondOfAFineClockStoresItOnce`. `TestImportKeepsEqualLinesOfTwoSources` is the second history.
