@@ -50,21 +50,21 @@ type rootVersion3 struct {
 }
 
 type rootVersion5 struct {
-	_          struct{} `cbor:",toarray"`
-	Root       root
-	RemovalEnd int64
+	_                       struct{} `cbor:",toarray"`
+	Root                    root
+	RemovalEnd, RemovalTime int64
 }
 
 func encodeRoot(value root, version uint64) ([]byte, error) {
 	if value.RemovalEnd == 0 {
 		return document.NewCBORCodec[root](rootFormat).Encode(value, version)
 	}
-	return document.NewCBORCodec[rootVersion5](rootFormat5).Encode(rootVersion5{Root: value, RemovalEnd: value.RemovalEnd}, version)
+	return document.NewCBORCodec[rootVersion5](rootFormat5).Encode(rootVersion5{Root: value, RemovalEnd: value.RemovalEnd, RemovalTime: value.RemovalTime}, version)
 }
 
 func decodeRoot(data []byte) (root, uint64, error) {
 	if stored, version, err := document.NewCBORCodec[rootVersion5](rootFormat5).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
-		stored.Root.RemovalEnd = stored.RemovalEnd
+		stored.Root.RemovalEnd, stored.Root.RemovalTime = stored.RemovalEnd, stored.RemovalTime
 		return stored.Root, version, err
 	}
 	value, version, err := decodeEarlierRoot(data)

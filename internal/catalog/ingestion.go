@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"math"
+	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/version"
@@ -28,21 +29,23 @@ type CreditFunc func(ctx context.Context, current *Manifest, change Change) (cre
 func (m *Manifest) GetIngestionCounter() IngestionCounter { return m.snapshot.Value.Ingestion }
 
 // ListRemovals describes the entries that have left the manifest. Each is selected by expired, or has a timestamp in removed and is
-// selected by a deletion or a retention in the tenant's settings. expired alone would miss some: a paused pass can lower its cutoff.
-func (m *Manifest) ListRemovals() (expired model.Deletions, removed model.TimeRange) {
+// selected by a retention or by a deletion whose Created is at most lastTime. expired alone would miss some expired entries: a paused
+// pass can lower its cutoff.
+func (m *Manifest) ListRemovals() (expired model.Deletions, removed model.TimeRange, lastTime int64) {
 	const nanosecondsPerMicrosecond = 1000
-	removed = model.EmptyTimeRange
+	removed, lastTime = model.EmptyTimeRange, m.snapshot.Value.RemovalTime
 	if end := m.snapshot.Value.RemovalEnd; end > 0 {
 		removed = model.TimeRange{Min: math.MinInt64, Max: end - 1}
 	}
 	for _, expiry := range m.snapshot.Value.Expiries {
 		if end, isUnknown := expiry.GetUnknownEnd(); isUnknown {
 			removed = removed.Union(model.TimeRange{Min: math.MinInt64, Max: min(end, math.MaxInt64/nanosecondsPerMicrosecond) * nanosecondsPerMicrosecond})
+			lastTime = max(lastTime, end)
 		} else {
 			expired = append(expired, expiry.Deletion)
 		}
 	}
-	return expired, removed
+	return expired, removed, lastTime
 }
 
 // SumRawBytes returns the size of the entries of objects.
@@ -66,13 +69,14 @@ func (c *Change) measureIngestedBytes(ctx context.Context, current *Manifest) (r
 }
 
 // raiseRemovalEnd records the timestamps that change may remove.
-func (r *root) raiseRemovalEnd(change Change) {
+func (r *root) raiseRemovalEnd(change Change, now time.Time) {
 	if change.RemovedRange == nil {
 		return
 	}
 	for index := range change.Remove {
 		if removed := change.Remove[index].Section.TimeRange.Intersect(*change.RemovedRange); !removed.IsEmpty() {
 			r.RemovalEnd = max(r.RemovalEnd, min(removed.Max, math.MaxInt64-1)+1, 1)
+			r.RemovalTime = max(r.RemovalTime, getUnknownEnd(now))
 		}
 	}
 }

@@ -34,6 +34,8 @@ type root struct {
 	Expiries []model.Expiry
 	// RemovalEnd, unless it is 0, exceeds the timestamp of each entry that a commit has expired or purged. Only format 5 has it.
 	RemovalEnd int64 `cbor:"-"`
+	// RemovalTime, in Unix microseconds, follows each of those commits.
+	RemovalTime int64 `cbor:"-"`
 }
 
 // emptyRootVersion is the version that Begin creates. Its content is always the same, so it needs no mark.

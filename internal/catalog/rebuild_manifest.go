@@ -219,7 +219,8 @@ func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, obj
 			}
 		}
 		next := rebuilt
-		next.Expiries, next.RemovalEnd = manifest.snapshot.Value.Expiries, manifest.snapshot.Value.RemovalEnd
+		replaced := &manifest.snapshot.Value
+		next.Expiries, next.RemovalEnd, next.RemovalTime = replaced.Expiries, replaced.RemovalEnd, replaced.RemovalTime
 		if next.Tree, err = r.editTree(ctx, rebuilt, added, removed); err != nil {
 			return err
 		}

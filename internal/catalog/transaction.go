@@ -261,6 +261,6 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 		return nil, nil, err
 	}
 	next.Ingestion.RawBytes += ingestedBytes
-	next.raiseRemovalEnd(change)
+	next.raiseRemovalEnd(change, m.store.environment.Now())
 	return &next, editor.replacedPages, nil
 }

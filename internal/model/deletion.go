@@ -21,6 +21,8 @@ type Deletion struct {
 	IsRetention bool `cbor:"4,keyasint,omitempty" json:"-"`
 	// IsCancelable is set if no purge applies the deletion yet.
 	IsCancelable bool `cbor:"-" json:"-"`
+	// Created, unless it is 0, is a time in Unix microseconds before which no purge has applied the deletion.
+	Created int64 `cbor:"-" json:"-"`
 	// ArrivalEnd, unless it is 0, spares the entries whose Entry.GetLastArrival is not less.
 	ArrivalEnd int64 `cbor:"5,keyasint,omitempty" json:"arrival_end,string"`
 }

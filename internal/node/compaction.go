@@ -44,7 +44,8 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 // readIrrevocableDeletions implements compactor.Config.ReadIrrevocableDeletions.
 func (s *services) readIrrevocableDeletions(ctx context.Context, tenant string) (model.Deletions, error) {
 	err := s.tenants.Refresh(ctx)
-	deletions := slices.DeleteFunc(slices.Clone(s.tenants.GetDeletions(tenant, s.clock.Now)), func(deletion model.Deletion) bool { return deletion.IsCancelable })
+	deletions := s.tenants.GetLifecycle(tenant).ListIrrevocableDeletionsWithTimes()
+	deletions = slices.Concat(deletions, s.tenants.GetRetentionPolicy(tenant).ListDeletions(s.clock.Now()), s.tenants.GetExpiryDeletions(tenant))
 	if retention := s.tenants.GetCachedRetention(tenant); retention > 0 {
 		expired := model.TimeRange{Min: model.AllTime.Min, Max: s.clock.Now().Add(-retention).UnixNano()}
 		deletions = append(deletions, model.Deletion{Query: model.AllStreamsQuery, TimeRange: expired})

@@ -114,7 +114,7 @@ func (f *faultInjector) startDeletions() (checkErased func()) {
 	f.repeatUntilHealed(4*time.Second, func() {
 		end := f.getTime().Add(-f.drawDuration(0, 10*time.Second))
 		timeRange := model.TimeRange{Min: end.Add(-f.drawDuration(0, 8*time.Second)).UnixNano(), Max: end.UnixNano()}
-		job.Deletions = append(job.Deletions, model.Deletion{Query: `{app="x"}`, TimeRange: timeRange})
+		job.Deletions = append(job.Deletions, model.Deletion{Query: `{app="x"}`, TimeRange: timeRange, Created: f.getTime().UnixMicro()})
 		f.deletions = map[string]model.Deletions{job.Tenant: job.Deletions}
 		if n, started := f.nodes[f.drawHost()], job; n != nil && n.isServing {
 			n.startStorageJob(func() { _ = erase(n, started) }) // Its errors are those of the injected faults.

@@ -81,7 +81,7 @@ func (f *usageFixture) requireExactUsage() {
 
 func (f *usageFixture) deleteLines(query string) {
 	f.t.Helper()
-	f.deletions = append(f.deletions, model.Deletion{Query: query, TimeRange: model.AllTime})
+	f.deletions = append(f.deletions, model.Deletion{Query: query, TimeRange: model.AllTime, Created: time.Now().UnixMicro()})
 	requireNoError(f.t, f.tryErasure(billedTenant, f.deletions))
 }
 
@@ -168,6 +168,18 @@ func TestBackdatedLinesThatNoDeletionSelectsCount(t *testing.T) {
 		f.publishRecords(old)
 		removals["line filter"](f)
 		f.publishRecords(old, f.newLines("new", 7, 4*time.Hour, 3*time.Hour))
+		f.requireExactUsage()
+	})
+}
+
+func TestBackdatedLinesThatArePublishedBeforeTheirOwnPurgeCount(t *testing.T) {
+	runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
+		old := f.newLines("old", 1000, 3*time.Hour)
+		f.publishRecords(old)
+		removals["line filter"](f)
+		time.Sleep(time.Minute)
+		f.deletions = append(f.deletions, model.Deletion{Query: `{pod="api"} |= "new"`, TimeRange: model.AllTime, Created: time.Now().UnixMicro()})
+		f.publishRecords(old, f.newLines("new", 7, 4*time.Hour))
 		f.requireExactUsage()
 	})
 }

@@ -175,7 +175,7 @@ type publicationCredit struct {
 }
 
 func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (int64, error) {
-	deletions, removed := current.ListRemovals()
+	deletions, removed, lastRemovalTime := current.ListRemovals()
 	if len(deletions) == 0 && removed.IsEmpty() {
 		return 0, nil
 	}
@@ -189,8 +189,9 @@ func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.
 			irrevocable = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}
 		}
 		for _, deletion := range irrevocable {
-			deletion.TimeRange = deletion.TimeRange.Intersect(removed)
-			deletions = append(deletions, deletion)
+			if deletion.TimeRange = deletion.TimeRange.Intersect(removed); deletion.Created <= lastRemovalTime {
+				deletions = append(deletions, deletion)
+			}
 		}
 	}
 	added := slices.DeleteFunc(slices.Clone(change.Add), func(object catalog.Object) bool { return !deletions.Overlaps(object.Section.TimeRange) })
