@@ -140,6 +140,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [One large scan as workers are added](measurements/scan-scaling.md)
 - [The cost of searches over stored data](measurements/search-cost.md)
 - [Review of structure and style](measurements/style-review.md)
+- [Where the time of the main job goes](measurements/where-the-time-goes.md)
 - [A zone's heal with up to 300 nodes on one machine](measurements/zone-heal-on-one-machine.md)
 
 ## bugs/access
@@ -148,9 +149,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A YAML alias inside `retention_stream` was refused](bugs/access/alias-in-stream-retention-was-refused.md)
 - [A command with `--bucket` converted the settings of a running earlier release](bugs/access/bucket-command-converted-running-settings.md)
 - [A byte order mark became part of the operator token](bugs/access/byte-order-mark-in-the-token-file.md)
+- [A crash lost tenants' latest audit entries](bugs/access/crash-lost-tenants-audit-entries.md)
 - [The audit log omitted a valid operator token](bugs/access/created-token-without-an-audit-entry.md)
 - [A delayed `token confirm` confirmed a later repair](bugs/access/delayed-confirmation-of-a-later-repair.md)
 - [An isolated node refused requests only after 8.5 s](bugs/access/isolated-node-refused-late.md)
+- [A new token got 503 from a node without the bucket](bugs/access/new-token-unknown-without-the-bucket.md)
+- [A running query returned the lines of the tenant's next owner](bugs/access/query-outlasted-a-tenant-deletion.md)
 - [`repair-settings` advised a rebuild although another node had the settings](bugs/access/repair-settings-advised-a-loss-too-early.md)
 - [`repair-settings --bucket` turned authentication off](bugs/access/repair-turned-authentication-off.md)
 - [A repeated `repair-settings` discarded the running nodes' copy](bugs/access/repeated-settings-repair.md)
@@ -178,6 +182,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The copy of an abandoned move accepted nodes](bugs/backup/abandoned-copy-accepted-nodes.md)
 - [An abandoned move reported success](bugs/backup/abandoned-move-reported-success.md)
 - [No node started on a backup during which the settings changed twice](bugs/backup/backup-beside-settings-changes.md)
+- [A backup failed beside the first change of the settings](bugs/backup/backup-beside-the-first-settings-change.md)
 - [A backup gave a deleted tenant's rules to the next owner](bugs/backup/backup-kept-a-previous-owners-rules.md)
 - [A backup did not restore if a tenant was first published during it](bugs/backup/backup-lacks-new-manifest.md)
 - [A copy of the bucket at the original's URL may be accepted (open)](bugs/backup/copy-at-the-url-of-the-original.md)
@@ -207,6 +212,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A repeated restore reported success without the omitted objects](bugs/backup/repeated-restore-hid-omitted-objects.md)
 - [A repeated restore omitted an object that had been repaired](bugs/backup/repeated-restore-omitted-repaired-object.md)
 - [A corrupt level-0 object that was copied again after a restore was deleted](bugs/backup/restore-deleted-a-repaired-object.md)
+- [A resend without timestamps was stored again after a restore or a move](bugs/backup/restore-forgot-first-arrivals.md)
 - [A restore mixed the backups of two destinations](bugs/backup/restore-mixed-two-destinations.md)
 - [A restored backup of the first release expired lines after 30 days](bugs/backup/restore-of-first-release-lost-retention.md)
 - [`admin restore` and `admin rebind` took over the bucket of a running cluster](bugs/backup/restore-of-live-bucket.md)
@@ -219,6 +225,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An interrupted or overlapping restore gave a cluster whose nodes could not restart](bugs/backup/restore-splits-cluster-id.md)
 - [A restore trusted a ledger that was newer than the manifests](bugs/backup/restore-trusted-newer-ledger.md)
 - [A restore trusted a manifest that was outdated together with its marker](bugs/backup/restore-trusted-outdated-manifest.md)
+- [A restored cluster was ready before it answered queries](bugs/backup/restored-cluster-was-ready-too-early.md)
 - [After `restore --deletions-from`, the deletion of a resumed tenant never finished](bugs/backup/restored-tenant-deletion-never-finished.md)
 - [`token revoke --bucket` failed after a restore](bugs/backup/revocation-failed-after-a-restore.md)
 - [A salvage forgot a missing object of an outdated manifest](bugs/backup/salvage-forgot-a-missing-object.md)
@@ -247,6 +254,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A killed Collector repeats its backlog](bugs/clients/killed-collector-repeats-its-backlog.md)
 - [The documented Node.js configurations lost or repeated lines](bugs/clients/nodejs-configurations-lost-or-repeated-lines.md)
 - [One logged NUL character ended `ringlog push`, and the application with it](bugs/clients/nul-character-ended-a-pipe.md)
+- [Overlapping imports repeated lines](bugs/clients/overlapping-imports.md)
 - [Pages of one timestamp repeated lines after a push](bugs/clients/pages-of-one-timestamp-repeated-lines.md)
 - [ringlog push exceeded the default body limit of nginx](bugs/clients/push-exceeds-proxy-body-limit.md)
 - [`ringlog push` refused valid text, and garbled a mixed file](bugs/clients/push-refused-or-garbled-text.md)
@@ -280,12 +288,15 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 ## bugs/deletion
 
 - [A longer retention deleted lines by a guess of what had expired](bugs/deletion/assumed-expiry-deleted-lines.md)
+- [A backup during the first upgrade restored expired lines](bugs/deletion/copy-during-upgrade-suspended-overrides.md)
 - [One costly delete request blocked those of all tenants](bugs/deletion/costly-request-blocked-others.md)
+- [A crash lost up to 80 s of scanned and refused bytes](bugs/deletion/crash-lost-scanned-bytes.md)
 - [A longer retention deleted stored lines before an expiry's cutoff](bugs/deletion/cutoff-deleted-stored-lines.md)
+- [A delayed append returned deleted lines to an erased WAL](bugs/deletion/delayed-append-outlasted-erasure.md)
 - [A delayed cancellation undid a repeated delete request](bugs/deletion/delayed-cancellation.md)
 - [A delayed `PATCH` shortened a retention after a later change](bugs/deletion/delayed-confirmed-patch.md)
-- [A delayed delete request undoes a cancellation (open)](bugs/deletion/delayed-request-undoes-cancellation.md)
-- [A longer retention returns a copy of expired lines that arrived before it (open)](bugs/deletion/early-copy-of-expired-lines-returns.md)
+- [A delayed delete request undid a cancellation](bugs/deletion/delayed-request-undoes-cancellation.md)
+- [A longer retention returned a copy of expired lines that arrived before it](bugs/deletion/early-copy-of-expired-lines-returns.md)
 - [Expired lines stayed in packs](bugs/deletion/expired-lines-in-packs.md)
 - [One failed rename blocked all deletions](bugs/deletion/failed-release-blocked-deletions.md)
 - [A file shortened the retention of a tenant whose lines were hidden](bugs/deletion/file-shortened-retention-of-hidden-lines.md)
@@ -293,16 +304,24 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A cache file was forgotten after a failed unlink](bugs/deletion/forgotten-cache-file.md)
 - [A free WAL file was forgotten after a failed rename](bugs/deletion/forgotten-free-segment.md)
 - [A former ingester kept deleted lines](bugs/deletion/former-ingester-kept-lines.md)
+- [A former ingester kept deleted lines in a free WAL file](bugs/deletion/free-files-of-a-former-ingester.md)
+- [A hedged push counted its refused bytes twice](bugs/deletion/hedged-push-counted-refusal-twice.md)
 - [Lines that arrived between an expiry and a longer retention were returned twice](bugs/deletion/hidden-push-stored-twice.md)
 - [Lines that a paused or replaced node brought back stayed in the bucket and the caches](bugs/deletion/late-lines-stayed.md)
 - [A push of thousands of days delayed other tenants' deletions](bugs/deletion/many-days-blocked-deletions.md)
+- [A merge that also expired lines billed a resend](bugs/deletion/merge-with-expiry-billed-resend.md)
 - [A push after the cancel period got 204, and was erased](bugs/deletion/push-after-cancel-period.md)
 - [A queued record outlasted the erasure of a WAL](bugs/deletion/queued-record-outlasted-erasure.md)
 - [A rebuild after a sweep billed the removed lines again](bugs/deletion/rebuild-billed-removed-lines.md)
+- [A rebuilt manifest lost the usage of backdated lines](bugs/deletion/rebuild-lost-backdated-usage.md)
+- [A resend that was removed before a merge was billed twice](bugs/deletion/removed-resend-billed-twice.md)
 - [A repair of the settings deleted lines that a longer retention had spared](bugs/deletion/repair-deleted-spared-lines.md)
+- [A repair of the settings deleted unpublished lines](bugs/deletion/repair-deleted-unpublished-lines.md)
 - [A repeated delete request without `end` became a second request](bugs/deletion/repeated-request-without-end.md)
+- [A node that returned after a deletion billed the deleted lines again](bugs/deletion/returning-node-billed-deleted-lines.md)
 - [A running push was stored after the erasure](bugs/deletion/running-push-outlasted-erasure.md)
-- [A temporary shorter retention forgets delete requests (open)](bugs/deletion/temporary-retention-forgets-requests.md)
+- [The costly delete requests of several tenants delayed another's](bugs/deletion/several-costly-requests-blocked-others.md)
+- [A temporary shorter retention forgot delete requests](bugs/deletion/temporary-retention-forgets-requests.md)
 - [An unreadable data directory, or a mounted cache, blocked every deletion](bugs/deletion/unusable-directory-blocked-deletions.md)
 
 ## bugs/ingestion
@@ -311,6 +330,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Bursts in batches counted as within the baseline](bugs/ingestion/batched-bursts-counted-as-baseline.md)
 - [A node without CPU time closed the connections of active clients](bugs/ingestion/busy-node-closed-an-active-connection.md)
 - [Two pushes that differed only in `detected_level` were stored as one](bugs/ingestion/client-level-not-in-identity.md)
+- [A crash in a large zone refilled an allowance](bugs/ingestion/crash-in-a-large-zone-refilled-the-allowance.md)
 - [Data after a deflate stream was dropped with a success status](bugs/ingestion/data-after-a-deflate-stream.md)
 - [A large HTTP/2 push over a distant link always timed out](bugs/ingestion/distant-upload-always-timed-out.md)
 - [A document that resembled an action rejected its whole bulk request](bugs/ingestion/document-like-an-action-rejected-the-bulk.md)
@@ -340,6 +360,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [One tenant's invalid bulk requests got another tenant 503](bugs/ingestion/slow-decode-refused-other-tenants.md)
 - [One tenant's slow uploads made other tenants' uploads deadlock](bugs/ingestion/slow-upload-held-the-overflow.md)
 - [Small gzip OTLP pushes overloaded a node](bugs/ingestion/small-gzip-pushes-overloaded-a-node.md)
+- [Splunk HEC ignored the parameter `time`](bugs/ingestion/splunk-ignored-the-time-parameter.md)
 - [The raw endpoint of Splunk HEC omitted empty lines](bugs/ingestion/splunk-raw-omitted-empty-lines.md)
 - [One tenant's stalled requests made a node refuse every request](bugs/ingestion/stalled-requests-filled-the-limit.md)
 - [The export of a stream at the label limit could not be imported](bugs/ingestion/stream-at-label-limit.md)
@@ -417,6 +438,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A resumed tail omitted a late retry among many equal timestamps](bugs/queries/late-retry-among-equal-timestamps.md)
 - [A metric query had half of the documented memory](bugs/queries/metric-result-limit.md)
 - [The template function `now` changed within a query](bugs/queries/now-changed-within-a-query.md)
+- [During the upgrade, a ratio counted lines twice](bugs/queries/old-workers-counted-a-ratio-twice.md)
 - [Queries with `interval` or `skip` and a small result got 400](bugs/queries/omitted-entries-counted-as-result.md)
 - [Paging through one timestamp got 400 if many blocks had long labels](bugs/queries/paging-through-ties-with-long-keys-got-400.md)
 - [After a node's pause, its tenants' searches got 429](bugs/queries/pause-made-searches-late.md)
@@ -431,6 +453,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A second scan of a missing record made a query panic](bugs/queries/second-scan-of-a-missing-record-panicked.md)
 - [The series limit refused the operand of an aggregation](bugs/queries/series-limit-of-an-indivisible-operand.md)
 - [A backward query for a few lines got 400 after a client resent a push](bugs/queries/small-result-refused-after-a-resend.md)
+- [A stalled read of the WAL blocked a tenant's queries](bugs/queries/stalled-wal-read-blocked-a-tenant.md)
 - [Queries waited for a stalled node until their timeout](bugs/queries/stalled-worker-without-hedges.md)
 - [Statistics and volumes counted every stored copy](bugs/queries/statistics-counted-copies.md)
 - [Statistics and volumes counted entries twice after a replan](bugs/queries/statistics-counted-twice-after-replan.md)
@@ -449,6 +472,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A catch-up ignored a lost replica that had returned](bugs/replication/catch-up-ignored-a-returned-lost-replica.md)
 - [A change of owner after a canceled start discarded the proof of a disk](bugs/replication/chown-after-a-canceled-start.md)
 - [`chown` during an upgrade made nodes distrust their flushed disks](bugs/replication/chown-during-upgrade-discarded-disk-proof.md)
+- [A damaged identity needed an operator](bugs/replication/damaged-identity-needed-an-operator.md)
 - [`declare-lost` marked a running node with a one-way block as lost](bugs/replication/declare-lost-marked-a-running-node.md)
 - [A directory with a corrupt identity file was served in another cluster](bugs/replication/directory-of-unknown-origin-was-served.md)
 - [An exit during the start neither flushed nor warned](bugs/replication/exit-without-warning.md)
@@ -463,6 +487,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A kill during a start could leave the position file empty](bugs/replication/kill-emptied-the-position-file.md)
 - [A lost partition hid its flushed lines](bugs/replication/lost-partitions-hid-flushed-lines.md)
 - [A new ETag stopped all ring changes](bugs/replication/new-etag-stopped-ring-changes.md)
+- [A node without the bucket failed after a ring change](bugs/replication/node-without-the-bucket-missed-the-ring.md)
 - [An incomplete stop of an earlier release counted as flushed](bugs/replication/old-incomplete-stop-counted-as-flushed.md)
 - [A one-way block of a whole zone was not detected](bugs/replication/one-way-block-of-a-zone-was-missed.md)
 - [An outbound block of one zone made the healthy zone unready](bugs/replication/outbound-block-made-the-healthy-zone-unready.md)
@@ -487,15 +512,18 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A data directory restored over itself counted as the same disk](bugs/replication/restore-in-place-was-trusted.md)
 - [A ring that is restored together with its version markers may be trusted (open)](bugs/replication/ring-restored-with-its-markers.md)
 - [Replicas that are declared lost while they run can acknowledge a push (open)](bugs/replication/running-lost-replicas-can-acknowledge.md)
+- [A notice from a scan of the bucket blocked a flush](bugs/replication/scanned-notice-blocked-a-flush.md)
 - [The controller read no stop marker from a slow bucket](bugs/replication/slow-bucket-hid-stop-markers.md)
 - [A stale abort let both holders drop intact copies](bugs/replication/stale-abort-dropped-intact-copies.md)
 - [A stop on a stalled disk neither ended nor warned](bugs/replication/stalled-disk-hid-the-stop-warning.md)
 - [A node with a stalled disk stayed ready](bugs/replication/stalled-disk-was-no-fault.md)
 - [A node could not restart on a full disk](bugs/replication/start-failed-on-full-disk.md)
+- [A start needs the bucket](bugs/replication/start-needs-the-bucket.md)
 - [Queries failed for a minute after a large scale-down](bugs/replication/stopped-quorum-waited-for-the-dead-timeout.md)
 - [A superseded process failed queries after 40 replans](bugs/replication/superseded-process-read-its-own-records.md)
 - [A survivor did not copy the records that both lost replicas held](bugs/replication/survivor-ignored-records-of-lost-replicas.md)
 - [A survivor was read before it had copied the records of lost replicas](bugs/replication/survivor-read-before-its-copy.md)
+- [A node under a CPU quota stayed ready](bugs/replication/throttled-node-stayed-ready.md)
 - [An undecodable record needs an operator (open)](bugs/replication/undecodable-record-needs-an-operator.md)
 - [The error for an unreadable record named a healthy node](bugs/replication/unreadable-record-error-named-a-healthy-node.md)
 - [An unreadable WAL segment ended every start](bugs/replication/unreadable-segment-ended-every-start.md)
@@ -589,6 +617,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A round dropped entries as copies of a damaged object](bugs/storage/round-trusted-disk-cache.md)
 - [On SeaweedFS, a listing omitted level-0 objects](bugs/storage/short-listing-hid-level0-objects.md)
 - [A listing with many short pages never finished](bugs/storage/slow-empty-listing-pages.md)
+- [A stalled round kept records out of the bucket](bugs/storage/stalled-round-delayed-flushes.md)
 - [A `ThrottlingException` ended a starting node](bugs/storage/throttling-with-status-400.md)
 - [`verify --bucket` reported a missing lease beside the first start of the nodes](bugs/storage/verify-beside-the-first-start.md)
 - [`admin verify` missed a lost level-0 object of stopped nodes](bugs/storage/verify-ignores-stop-markers.md)
@@ -606,6 +635,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A client's keepalive closed its tail](bugs/tail/keepalive-closed-a-tail.md)
 - [A tail with a level filter omitted a resend](bugs/tail/level-filter-omits-a-resend.md)
 - [A lone tail dropped very wide entries after a pause](bugs/tail/lone-tail-dropped-wide-entries-after-a-pause.md)
+- [A resumed tail omitted lines while nodes kept different times](bugs/tail/nodes-kept-different-times.md)
 - [A resumed tail on a slow bucket never got the lines of its outage](bugs/tail/replay-read-one-object-at-a-time.md)
 - [A replay skipped objects that were created after a clock correction](bugs/tail/replay-skips-objects-by-creation.md)
 - [Slow tails with very wide entries stalled a fast one](bugs/tail/slow-tails-stalled-a-fast-one.md)
@@ -649,6 +679,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The test of a deletion required the removal of another tenant's cache files](bugs/tests/deletion-test-counted-another-tenants-cache.md)
 - [The test of a hedged push could cancel its own remote attempt](bugs/tests/hedge-test-canceled-its-remote-attempt.md)
 - [Tests of large results met the query timeout under the race detector](bugs/tests/large-results-timed-out-under-the-race-detector.md)
+- [The proxies of a test cluster took the next cluster's ports](bugs/tests/link-proxies-took-unreserved-ports.md)
 - [A paused process could still answer](bugs/tests/pause-was-asynchronous.md)
 - [The probe of a port leaked its listener to a child process](bugs/tests/port-probe-leaked-a-listener.md)
 - [Tests of queries counted hedged bucket reads](bugs/tests/query-tests-counted-hedged-reads.md)
