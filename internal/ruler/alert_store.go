@@ -62,13 +62,18 @@ type alertStore struct {
 	tenant   *tenantRunner
 	key      string
 	writerID uint64
-	// changeCount counts the reads that have found an object of another writer. A state that was derived before one is outdated.
+	// changeCount counts the reads that have found an object of another writer, and the copies. A state that was derived before one is outdated.
 	changeCount atomic.Int64
 	// isUnreachable is set if the last request has failed.
 	isUnreachable atomic.Bool
 	// known is nil before the first read. It changes only under lock.
 	known atomic.Pointer[objectSummary]
 	lock  *semaphore.Weighted
+	// evaluated is what other candidates copy, and copied is a copy from one of them that loadAlerts has not seen. Either may be nil.
+	evaluated atomic.Pointer[evaluatedAlerts]
+	copied    atomic.Pointer[groupCopy]
+	// sentTime is that of the last state which this node has sent without leaving an alert to a predecessor.
+	sentTime atomic.Pointer[time.Time]
 }
 
 // objectSummary describes the object as this node has last loaded or written it.
@@ -81,7 +86,9 @@ type objectSummary struct {
 }
 
 func newAlertStore(tenant *tenantRunner, id groupID) *alertStore {
-	return &alertStore{tenant: tenant, key: formatAlertsKey(tenant.tenant, id), writerID: rand.Uint64(), lock: semaphore.NewWeighted(1)}
+	s := &alertStore{tenant: tenant, key: formatAlertsKey(tenant.tenant, id), writerID: rand.Uint64(), lock: semaphore.NewWeighted(1)}
+	s.sentTime.Store(&time.Time{})
+	return s
 }
 
 // runExclusively calls run with the result of readChange.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
@@ -66,30 +67,32 @@ type candidacy struct {
 	examinedCount int
 	// predecessors holds the earlier candidates of each tenant for which this node is one.
 	predecessors map[string][]model.Peer
+	// others also has the later ones.
+	others map[string][]model.Peer
 }
 
-// getPredecessors examines a tenant, which takes a hash for each node, only once for each ring.
-func (r *Ruler) getPredecessors() map[string][]model.Peer {
+// updateCandidacy examines a tenant, which takes a hash for each node, only once for each ring.
+func (r *Ruler) updateCandidacy(c *candidacy) {
 	current, tenants := r.config.Rings.Current(), r.tenants.getTenants()
-	if r.candidacy.ring != current {
-		r.candidacy = candidacy{ring: current, predecessors: map[string][]model.Peer{}}
+	if c.ring != current {
+		*c = candidacy{ring: current, predecessors: map[string][]model.Peer{}, others: map[string][]model.Peer{}}
 	}
-	for _, tenant := range tenants[r.candidacy.examinedCount:] {
+	for _, tenant := range tenants[c.examinedCount:] {
 		candidates := getCandidates(current, tenant)
 		if rank := slices.IndexFunc(candidates, func(peer model.Peer) bool { return peer.ID == r.config.NodeID }); rank >= 0 {
-			r.candidacy.predecessors[tenant] = candidates[:rank]
+			c.predecessors[tenant], c.others[tenant] = candidates[:rank], slices.Concat(candidates[:rank], candidates[rank+1:])
 		}
 	}
-	r.candidacy.examinedCount = len(tenants)
-	return r.candidacy.predecessors
+	c.examinedCount = len(tenants)
 }
 
-// findAssignments reports, for each tenant for which this node is a candidate, whether no earlier one answers.
+// findAssignments reports, for each tenant for which this node is a candidate, whether no earlier one answers, apart from handbackDelay.
 func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	if !r.canEvaluate() {
 		return nil
 	}
-	predecessors := r.getPredecessors()
+	r.updateCandidacy(&r.candidacy)
+	predecessors := r.candidacy.predecessors
 	answers := map[model.Peer]*bool{}
 	for _, peer := range slices.Concat(slices.Collect(maps.Values(predecessors))...) {
 		answers[peer] = new(bool)
@@ -107,6 +110,11 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	for tenant, earlier := range predecessors {
 		if r.isActive(tenant) {
 			isAssigned[tenant] = !slices.ContainsFunc(earlier, func(peer model.Peer) bool { return *answers[peer] })
+			if runner := (*r.runners.Load())[tenant]; runner != nil && isAssigned[tenant] {
+				runner.assignmentTime = time.Now()
+			} else if runner != nil && !r.hasBucketAccessFor(true, takeoverTimeout) {
+				isAssigned[tenant] = time.Since(runner.assignmentTime) < handbackDelay
+			}
 		}
 	}
 	return isAssigned

@@ -35,6 +35,7 @@ import (
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -77,6 +78,8 @@ type testCluster struct {
 	listPods      func(instant time.Time) []string
 	hungReceivers map[string]*faultSwitch
 	isSuspended   atomic.Bool
+	// queriesNeedBucket makes a query fail during bucketLoss.
+	queriesNeedBucket atomic.Bool
 
 	mutex         sync.Mutex
 	notifications map[string][]receivedNotification
@@ -109,8 +112,13 @@ type testNode struct {
 
 func runCluster(t *testing.T, listPods func(time.Time) []string, run func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
+		members := ringtest.NewNodes(3)
+		for index := range members {
+			members[index].Versions = version.Supported
+		}
+		current := ringtest.Modify(t, ringtest.NewRing(t, members), func(state *ring.State) { state.ClusterVersion = copyFeature.Version })
 		c := &testCluster{
-			t: t, store: buckettest.NewMemory(), rings: ring.NewStaticProvider(ringtest.NewRing(t, ringtest.NewNodes(3))), listPods: listPods,
+			t: t, store: buckettest.NewMemory(), rings: ring.NewStaticProvider(current), listPods: listPods,
 			hungReceivers: map[string]*faultSwitch{"first.invalid": {}, "second.invalid": {}, "samples.invalid": {}},
 			notifications: map[string][]receivedNotification{}, samples: map[int64][]float64{},
 		}
@@ -151,6 +159,7 @@ func (n *testNode) start() {
 		CanReadBucket: n.canReadBucket, EnsureCurrent: n.ensureCurrent, Query: n.runQuery, QueryTimeout: time.Minute,
 	})
 	r.httpClient.Transport, r.askCandidate, r.notifyCandidate = n, n.askCandidate, n.notifyCandidate
+	r.requestCopies = n.requestCopies
 	n.ruler.Store(r)
 	stop := startTask(c.t.Context(), func(ctx context.Context) { require.NoError(c.t, r.Run(ctx)) })
 	n.stop = func() {
@@ -221,7 +230,7 @@ func (n *testNode) List(ctx context.Context, prefix string, visit func(bucket.Ob
 
 func (n *testNode) runQuery(_ context.Context, _, expression string, instant time.Time) (result logql.Result, _ error) {
 	time.Sleep(requestLatency)
-	if n.waitWhilePaused(); n.peerLoss.isOn.Load() {
+	if n.waitWhilePaused(); n.peerLoss.isOn.Load() || n.bucketLoss.isOn.Load() && n.cluster.queriesNeedBucket.Load() {
 		return result, errCutOff
 	}
 	if expression == timeoutExpression {
@@ -264,6 +273,13 @@ func (n *testNode) notifyCandidate(ctx context.Context, peer model.Peer, tenant 
 		return nil
 	}
 	return errCutOff
+}
+
+func (n *testNode) requestCopies(ctx context.Context, peer model.Peer, request copyRequest) (map[string]encodedCopy, error) {
+	if r := n.connect(ctx, peer); r != nil {
+		return r.serveCopies(ctx, request)
+	}
+	return nil, errCutOff
 }
 
 // RoundTrip drops a request to a hung receiver.

@@ -14,5 +14,5 @@
 // performed every due evaluation knows all that another one could. Any other node reads the stored alerts before it evaluates or sends,
 // and performs the missed evaluations. The node that takes over, or takes back, therefore continues each alert's `for`, and a group
 // whose alerts do not change costs no request. Without the bucket, a node continues from memory, and a candidate that has the
-// bucket takes over.
+// bucket takes over. If none has it, a takeover uses the copies of standby.go.
 package ruler

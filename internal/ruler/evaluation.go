@@ -95,7 +95,12 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 	if ctx.Err() == nil {
 		g.setAlerts(next, evaluationTime)
 		g.state.evaluatedSince, g.state.hasFailedQuery = evaluatedSince, hasFailedQuery
-		g.state.isUnverified = g.state.isUnverified || hasFailedQuery
+		if hasFailedQuery {
+			g.state.isUnverified, g.state.interruptionTime = true, time.Now()
+		}
+		if !hasFailedQuery || len(evaluatedSince) > 0 {
+			g.state.evaluatedTime = evaluationTime
+		}
 	}
 }
 

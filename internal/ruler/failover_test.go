@@ -14,7 +14,6 @@ import (
 	prometheusmodel "github.com/prometheus/common/model"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/require"
 	"ringlog/internal/tenant"
@@ -294,21 +293,5 @@ func TestEditDuringAShortPartitionAppliesAfterIt(t *testing.T) {
 		c.nodes[0].peerLoss.set(false)
 		time.Sleep(2 * announcementRetryInterval)
 		require.Equal(c.t, "Edited", require.Value(c.nodes[0].ruler.Load().serveStatus(c.t.Context(), "acme"))[0].Rules[0].Name)
-	})
-}
-
-func TestTakeoverDuringAnOutageOfTheBucket(t *testing.T) {
-	runCluster(t, listOnePod, func(c *testCluster) {
-		c.storeGroup(newTestGroup(0))
-		time.Sleep(time.Minute)
-		c.listFaults(c.nodes[0])["outage of the bucket"](true)
-		c.nodes[0].stop()
-		time.Sleep(alertLifetime)
-		knownbug.Expect(c.t, "A takeover of rules needs the bucket", func() error {
-			if received := c.listNotifications("first.invalid"); !received[len(received)-1].EndsAt.After(time.Now()) {
-				return errors.New("the firing alert has expired")
-			}
-			return nil
-		})
 	})
 }

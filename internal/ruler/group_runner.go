@@ -150,6 +150,7 @@ func (g *groupRunner) advance(ctx context.Context) {
 	// A node that was paused may have missed an announcement.
 	if g.published.Load() != nil && g.config.Clock.Now().Sub(g.getFollowingTime(g.state.time)) > callTimeout {
 		g.invalidateRules()
+		g.state.interruptionTime = time.Now()
 	}
 	if isDue && (g.needsLoad.Swap(false) || g.getUnevaluatedDuration(evaluationTime) > 0) {
 		g.state.isUnverified = true
@@ -172,19 +173,27 @@ func (g *groupRunner) advance(ctx context.Context) {
 	}
 }
 
-// loadAlerts takes in what another node has stored.
+// loadAlerts takes in what another node has stored, and the copy from that node.
 func (g *groupRunner) loadAlerts(ctx context.Context) {
 	changeCount, err := g.store.loadChange(ctx, func(object storedAlerts, isFirstRead bool) {
-		if !object.Time.IsZero() {
+		if object.Time.IsZero() {
+			// A copy may be from an earlier group with the name.
+			g.store.copied.Store(nil)
+		}
+		if object.Time.After(g.state.copyTime) {
 			g.adoptAlerts(object)
-		} else if !isFirstRead {
+		} else if object.Time.IsZero() && !isFirstRead {
 			// The group was deleted and created again.
 			g.state = groupState{time: g.state.time}
 			g.setAlerts(nil, g.state.time)
 		}
-		last := g.last.Load()
-		g.last.Store(&evaluation{last.time, g.state.alerts, last.outcomes})
 	})
+	if copied := g.store.copied.Swap(nil); copied != nil {
+		g.adoptCopy(copied)
+	}
+	last := g.last.Load()
+	g.last.Store(&evaluation{last.time, g.state.alerts, last.outcomes})
+	g.shareState(&g.state)
 	if g.state.changeCount, g.state.isUnverified = changeCount, err != nil; err != nil && ctx.Err() == nil {
 		g.workers.logger.Warn("cannot read the stored alerts", "error", err)
 	}
@@ -193,8 +202,10 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 
 func (g *groupRunner) adoptAlerts(object storedAlerts) {
 	alerts, stateTime := g.mergeStored(object)
-	if object.Time.After(g.state.predecessorTime) {
-		g.state.predecessorTime = object.Time
+	for _, field := range []*time.Time{&g.state.predecessorTime, &g.state.adoptedTime, &g.state.evaluatedTime} {
+		if object.Time.After(*field) {
+			*field = object.Time
+		}
 	}
 	// An evaluation would drop the alerts of a rule whose edit this node has missed.
 	if slices.ContainsFunc(slices.Collect(maps.Keys(alerts)), func(key string) bool { return !slices.Contains(g.ruleKeys, key) }) {
@@ -239,6 +250,7 @@ func (g *groupRunner) schedulePublication(ctx context.Context) (cancel func()) {
 
 func (g *groupRunner) publishSnapshot(ctx context.Context, state groupState) {
 	g.published.Store(&state)
+	g.shareState(&state)
 	if g.needsSave(&state) || g.store.isUnreachable.Load() {
 		g.workers.wakeWorker(ctx, workerID{operation: "store_alerts"}, g.saveAlerts)
 	}
@@ -260,6 +272,9 @@ func (g *groupRunner) saveAlerts(ctx context.Context) (_ time.Duration, err erro
 	if !g.config.CanReadBucket() {
 		return 0, errNoBucket
 	} else if g.needsSave(state) {
+		if state.mayLackUnsavedAlerts() {
+			g.fetchOwnCopy(ctx)
+		}
 		err = g.store.save(ctx, state)
 	} else if g.store.isUnreachable.Load() {
 		err = g.store.detectChange(ctx, alertStoreTimeout)

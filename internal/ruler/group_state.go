@@ -31,13 +31,24 @@ type groupState struct {
 	resolutions map[string]resolution
 	// predecessorTime is the time up to which another node was responsible for the notifications.
 	predecessorTime time.Time
+	// evaluatedTime is the time of the last evaluation, on any node, in which not all queries have failed.
+	evaluatedTime time.Time
+	// adoptedTime is that of the latest alerts of another node that the state has taken in, and copyTime that of the latest copy.
+	adoptedTime, copyTime time.Time
 	// evaluatedSince holds, for each rule whose last query has succeeded on this node, the time from which every due one has.
 	evaluatedSince map[string]time.Time
 	hasFailedQuery bool
 	// isUnverified is set from a start, a gap or a failed query until the stored alerts are read: another node may know more.
 	isUnverified bool
+	// interruptionTime is when this node has last started, or noticed a gap or a failed query. A takeover is no interruption.
+	interruptionTime time.Time
 	// changeCount is the one of the alertStore when the state last took in the stored alerts.
 	changeCount int64
+}
+
+// mayLackUnsavedAlerts reports whether another evaluator may know more than s and the stored alerts, as just after an outage of the bucket.
+func (s *groupState) mayLackUnsavedAlerts() bool {
+	return s.hasFailedQuery || time.Since(s.interruptionTime) < takeoverTimeout
 }
 
 // alertSummary compares alerts without holding them. The digests ignore values and annotations, which change in every evaluation.

@@ -71,7 +71,15 @@ func (c *testCluster) listFaults(node *testNode) map[string]func(isOn bool) {
 const maxDeliveryDelay = 25 * time.Second
 
 func TestThreeRulersAgreeWithAnIdealEvaluator(t *testing.T) {
-	for seed := range uint64(40) {
+	compareWithIdealEvaluator(t, 40, (*testCluster).runRandomFaults)
+}
+
+func TestThreeRulersAgreeWithAnIdealEvaluatorInOutagesOfTheBucket(t *testing.T) {
+	compareWithIdealEvaluator(t, 20, (*testCluster).runRandomFaultsInOutages)
+}
+
+func compareWithIdealEvaluator(t *testing.T, seedCount uint64, runFaults func(*testCluster, *rand.Rand) (editTimes []time.Time)) {
+	for seed := range seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			var condition atomic.Pointer[podCondition]
@@ -81,7 +89,7 @@ func TestThreeRulersAgreeWithAnIdealEvaluator(t *testing.T) {
 			}, func(c *testCluster) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				condition.Store(newRandomCondition(random, getSchedule(newTestGroup(0)).getFollowingTime(time.Now()), 30*time.Minute))
-				editTimes := c.runRandomFaults(random)
+				editTimes := runFaults(c, random)
 				endTime := time.Now()
 				time.Sleep(time.Minute)
 				for pod := range condition.Load().isPresent {
@@ -121,6 +129,40 @@ func (c *testCluster) runRandomFaults(random *rand.Rand) (editTimes []time.Time)
 		sleepRandomly(maxSeconds)
 		faults[name](false)
 		c.t.Logf("%s: end of the fault", time.Now().Format(time.StampMilli))
+	}
+	return editTimes
+}
+
+// runRandomFaultsInOutages is runRandomFaults for faults of the evaluator that begin while no node can read the bucket.
+func (c *testCluster) runRandomFaultsInOutages(random *rand.Rand) (editTimes []time.Time) {
+	sleepRandomly := func(maxSeconds int) { time.Sleep(time.Duration(1+random.IntN(1000*maxSeconds)) * time.Millisecond) }
+	faults := c.listFaults(c.nodes[0])
+	setFault := func(name string, isOn bool) {
+		c.t.Logf("%s: %s is %t", time.Now().Format(time.StampMilli), name, isOn)
+		faults[name](isOn)
+	}
+	for range 6 {
+		c.storeGroup(newTestGroup(len(editTimes)))
+		editTimes = append(editTimes, time.Now())
+		time.Sleep(20 * time.Second)
+		sleepRandomly(20)
+		setFault("outage of the bucket", true)
+		sleepRandomly(40)
+		name := []string{"crash", "pause", "loss of the peers"}[random.IntN(3)]
+		setFault(name, true)
+		if name == "loss of the peers" {
+			time.Sleep(2 * takeoverTimeout)
+		}
+		sleepRandomly([]int{5, 20, 60}[random.IntN(3)])
+		order := []string{name, "outage of the bucket"}
+		if random.IntN(2) == 0 {
+			slices.Reverse(order)
+		}
+		for _, name := range order {
+			setFault(name, false)
+			sleepRandomly(40)
+		}
+		time.Sleep(20 * time.Second)
 	}
 	return editTimes
 }

@@ -165,8 +165,8 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	if err != nil || state == nil {
 		return resendInterval, err
 	}
-	// The next evaluation may have become due during the confirmation.
-	if delay := s.getSuccessorDelay(state); delay > 0 {
+	// The next evaluation may have become due during the confirmation. With a hung bucket and a short interval, it always has.
+	if delay := s.getSuccessorDelay(state); delay > 0 && !s.store.isUnreachable.Load() {
 		return delay, nil
 	}
 	sendTime := time.Now()
@@ -182,6 +182,9 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
+	if !state.predecessorTime.After(s.getSentTime()) {
+		s.store.sentTime.Store(new(state.time))
+	}
 	if s.sentTimes.Store(s.baseURL.String(), state.time); isReplay {
 		wait.Sleep(ctx, replayDuration)
 		return 0, nil
@@ -190,11 +193,15 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	return max(resendInterval-time.Since(sendTime), 0), nil
 }
 
-// isUnsentResolution reports whether item has recently ended an alert that no node has sent as firing, as in a catch-up.
-func (s *alertSender) isUnsentResolution(state *groupState, item notification) bool {
+func (s *alertSender) getSentTime() time.Time {
 	value, _ := s.sentTimes.Load(s.baseURL.String())
 	sentTime, _ := value.(time.Time)
-	return item.StartsAt.After(sentTime) && item.StartsAt.After(state.predecessorTime) && item.StartsAt.Before(item.EndsAt) &&
+	return sentTime
+}
+
+// isUnsentResolution reports whether item has recently ended an alert that no node has sent as firing, as in a catch-up.
+func (s *alertSender) isUnsentResolution(state *groupState, item notification) bool {
+	return item.StartsAt.After(s.getSentTime()) && item.StartsAt.After(state.predecessorTime) && item.StartsAt.Before(item.EndsAt) &&
 		!item.EndsAt.After(state.time) && state.time.Sub(item.EndsAt) <= catchUpWindow
 }
 
@@ -216,10 +223,11 @@ func (s *alertSender) waitForSave(ctx context.Context, state *groupState) {
 }
 
 // replayUnsentAlerts turns each unsent resolution in notifications into a firing alert, since Alertmanager ignores an alert that it
-// receives only as resolved. If several nodes have evaluated the alert, only the one that has stored its end replays it.
+// receives only as resolved. If several nodes have evaluated the alert, only the one that has stored its end replays it. Without the
+// bucket, predecessorTime is from the copy of the other node.
 func (s *alertSender) replayUnsentAlerts(state *groupState, notifications []notification) (isReplay bool) {
 	for index, item := range notifications {
-		if s.isUnsentResolution(state, item) && s.isStored(item) && !s.isOutdated(state) {
+		if s.isUnsentResolution(state, item) && (s.isStored(item) || s.store.isUnreachable.Load()) && !s.isOutdated(state) {
 			notifications[index].EndsAt, isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), true
 		}
 	}
@@ -244,8 +252,12 @@ func (g *groupRunner) getConfirmedState(ctx context.Context) (*groupState, error
 		return nil, err
 	}
 	checkTime, state := time.Now(), g.published.Load()
-	if state.isUnverified || !g.config.Clock.Now().Before(g.getFollowingTime(state.time)) {
-		_ = g.store.detectChange(ctx, changeDetectionTimeout) // Without the bucket, this node continues from memory.
+	isOld := !g.config.Clock.Now().Before(g.getFollowingTime(state.time))
+	// A replay without the bucket requires that it is still unreachable after a pause.
+	mayHaveRecovered := state.mayLackUnsavedAlerts() && g.store.isUnreachable.Load()
+	hasReadStore := (state.isUnverified || isOld || mayHaveRecovered) && g.store.detectChange(ctx, changeDetectionTimeout) == nil
+	if isOld || state.mayLackUnsavedAlerts() {
+		g.fetchOwnCopy(ctx)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -254,6 +266,9 @@ func (g *groupRunner) getConfirmedState(ctx context.Context) (*groupState, error
 		return nil, nil
 	case time.Since(checkTime) > callTimeout:
 		// The node was paused for long enough to be replaced.
+		return nil, errNotEvaluating
+	case hasReadStore && state.time.After(state.evaluatedTime) && !g.hasBucketAccessFor(true, takeoverTimeout):
+		// After an outage, a successor that this node cannot reach has yet to store its alerts.
 		return nil, errNotEvaluating
 	}
 	return state, nil

@@ -46,6 +46,7 @@ func (r *Ruler) RegisterMethods(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodReloadRules, r.serveReload)
 	transport.HandleTyped(server, transport.MethodGetRuleStatuses, r.serveStatus)
 	transport.HandleTyped(server, transport.MethodListRules, r.serveListing)
+	transport.HandleTyped(server, transport.MethodGetRuleCopies, r.serveCopies)
 }
 
 // serveCanEvaluate answers a later candidate, which takes over unless the result is true. A node without the bucket is ready, but

@@ -73,8 +73,11 @@ type Ruler struct {
 	// askCandidate and notifyCandidate call serveCanEvaluate and serveReload on another node.
 	notifyCandidate func(ctx context.Context, peer model.Peer, tenant string) error
 	askCandidate    func(ctx context.Context, peer model.Peer, canReadBucket bool) (bool, error)
-	operations      *prometheus.CounterVec
-	tenants         tenantList
+	// requestCopies calls serveCopies on another node.
+	requestCopies func(ctx context.Context, peer model.Peer, request copyRequest) (map[string]encodedCopy, error)
+	copies        heldCopies
+	operations    *prometheus.CounterVec
+	tenants       tenantList
 	// failedAnnouncements holds the *time.Time of the failure of each announcement.
 	failedAnnouncements sync.Map
 	// hasListing is set once tenants has all tenants of a listing.
@@ -105,7 +108,10 @@ func New(config Config) *Ruler {
 	factory := promauto.With(config.Registerer)
 	r := &Ruler{
 		config: config, shared: sharedListing{lock: semaphore.NewWeighted(1)}, httpClient: newHTTPClient(), assignmentSignal: wait.NewSignal(),
-		tenants: tenantList{isListed: map[string]bool{}},
+		tenants: tenantList{isListed: map[string]bool{}}, copies: heldCopies{byTenant: map[string]heldCopy{}},
+	}
+	r.requestCopies = func(ctx context.Context, peer model.Peer, request copyRequest) (map[string]encodedCopy, error) {
+		return transport.CallTypedWhileHealthy[map[string]encodedCopy](ctx, r.config.Client, peer, transport.MethodGetRuleCopies, request)
 	}
 	r.askCandidate = func(ctx context.Context, peer model.Peer, canReadBucket bool) (bool, error) {
 		return callPeer[bool](ctx, r, peer, transport.MethodCanEvaluateRules, canReadBucket)
@@ -138,6 +144,7 @@ func (r *Ruler) Run(ctx context.Context) error {
 	defer startTask(ctx, r.followListing)()
 	defer startTask(ctx, r.followDeliveryHold)()
 	defer startTask(ctx, r.repeatAnnouncements)()
+	defer startTask(ctx, r.followCopies)()
 	defer r.httpClient.CloseIdleConnections()
 	var wasAssigned map[string]bool
 	for wait.SleepInterruptibly(ctx, assignmentInterval, r.assignmentSignal) {

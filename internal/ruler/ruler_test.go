@@ -115,6 +115,7 @@ func newTestEvaluator(t *testing.T) *testEvaluator {
 		},
 	})
 	e.ruler.isDeliveryAllowed.Store(true)
+	e.ruler.bucketAccess.Store(&bucketAccess{canRead: true})
 	return e
 }
 
@@ -258,4 +259,9 @@ func TestFormatsMatchGoldenFiles(t *testing.T) {
 		})
 	goldentest.RequireMessage[[]GroupStatus](t, "statuses.cbor")
 	goldentest.RequireMessage[listing](t, "listing.cbor")
+	goldentest.RequireMessage[copyRequest](t, "copy-request.cbor")
+	goldentest.RequireMessage[encodedCopy](t, "copy.cbor")
+	goldentest.RequireCodec(t, "v2.copy", tenantCopy{"deletion", []groupCopy{{"shop", runner.group, storedAlerts{runner.state.time, runner.state.alerts}, startTime}}},
+		func(value tenantCopy) ([]byte, error) { return json.Marshal(value) },
+		func(data []byte) (value tenantCopy, _ error) { return value, json.Unmarshal(data, &value) })
 }

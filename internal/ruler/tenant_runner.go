@@ -27,6 +27,8 @@ type tenantRunner struct {
 	isTakeover bool
 	// predecessorTime is the declineTime at the start. Until then, a candidate without the bucket has sent alerts that it has not stored.
 	predecessorTime time.Time
+	// assignmentTime is when no earlier candidate has last answered. It belongs to the goroutine of Ruler.Run.
+	assignmentTime time.Time
 	// readTime is when the last successful read of the rules began. It belongs to the goroutine of run.
 	readTime time.Time
 	// groups points to an immutable map, which is nil until the rules have been read.
@@ -54,6 +56,7 @@ func newTenantRunner(r *Ruler, tenant string) *tenantRunner {
 		Ruler: r, tenant: tenant, deletionID: r.config.GetLifecycle(tenant).GetTenantDeletionID(), reloadSignal: wait.NewSignal(),
 		ruleAccount: account{quota: &r.ruleQuota}, alertAccount: account{quota: &r.alertQuota}, resolutionAccount: account{quota: &r.resolutionQuota},
 		alertLock: semaphore.NewWeighted(1), objectSlots: semaphore.NewWeighted(maxParallelAlertObjects), predecessorTime: *r.declineTime.Load(),
+		assignmentTime: time.Now(),
 	}
 	t.nextRead.Store(new(make(chan struct{})))
 	return t
@@ -127,15 +130,18 @@ func (t *tenantRunner) getGroups() map[groupID]*groupRunner {
 
 // run reads the rules at its start and after each reloadSignal, until ctx ends.
 func (t *tenantRunner) run(ctx context.Context) {
+	if !t.isTakeover {
+		t.fetchOwnCopy(ctx)
+	}
 	var known document.Snapshot[Namespaces]
 	backoff := wait.Backoff{Min: time.Second, Max: takeoverTimeout}
 	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, t.reloadSignal); {
 		done, invalidationCount := *t.nextRead.Swap(new(make(chan struct{}))), t.invalidationCount.Load()
 		readTime := time.Now()
-		current, err := t.readDocument(ctx, known)
+		current, err := t.readRulesOrCopy(ctx, known)
 		var removedKeys []string
 		if err == nil {
-			if t.getGroups() == nil || current.Version != known.Version || current.Hash != known.Hash {
+			if t.readTime.IsZero() || current.Version != known.Version || current.Hash != known.Hash {
 				t.documents.Invalidate(documentKey{t.tenant, t.appliedVersion.Swap(current.Version)})
 				removedKeys = t.applyRules(ctx, current, current.Version > known.Version+1)
 			}
@@ -162,10 +168,35 @@ func (t *tenantRunner) run(ctx context.Context) {
 	}
 }
 
+// readRulesOrCopy is readDocument. If that fails at the start, it starts the groups of the held copy before it returns the error.
+func (t *tenantRunner) readRulesOrCopy(ctx context.Context, known document.Snapshot[Namespaces]) (current document.Snapshot[Namespaces], err error) {
+	if t.getGroups() != nil || t.getHeldCopy(t.tenant).Data == nil {
+		return t.readDocument(ctx, known)
+	}
+	if err = errNoBucket; t.config.CanReadBucket() {
+		readCtx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
+		defer cancel()
+		current, err = t.readDocument(readCtx, known)
+	}
+	if err != nil && !document.IsDamage(err) && ctx.Err() == nil {
+		if held, isValid := t.decodeCopy(t.getHeldCopy(t.tenant).Data); isValid {
+			t.invalidateRules()
+			t.applyRules(ctx, document.Snapshot[Namespaces]{Value: held.getRules()}, false)
+		}
+	}
+	return current, err
+}
+
 // applyRules returns the keys of the alerts of the groups that it has removed.
 func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot[Namespaces], hasSkippedVersion bool) (removedKeys []string) {
 	removed := maps.Clone(t.getGroups())
 	groups := map[groupID]*groupRunner{}
+	var held tenantCopy
+	if removed == nil {
+		if decoded, isValid := t.decodeCopy(t.getHeldCopy(t.tenant).Data); isValid {
+			held = decoded
+		}
+	}
 	for namespace, namespaceGroups := range current.Value {
 		for _, group := range namespaceGroups {
 			id := groupID{namespace, group.Name}
@@ -173,7 +204,7 @@ func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot
 				// The group may have been deleted and created again.
 				previous.needsLoad.Store(true)
 			}
-			groups[id] = t.replaceRunner(ctx, removed[id], id, group)
+			groups[id] = t.replaceRunner(ctx, removed[id], id, group, held.findGroup(id))
 			delete(removed, id)
 		}
 	}
@@ -189,12 +220,16 @@ func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot
 	return removedKeys
 }
 
-// replaceRunner returns a started runner of group, with the state of previous, which may be nil.
-func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner, id groupID, group Group) (runner *groupRunner) {
+// replaceRunner returns a started runner of group, with the state of previous, which may be nil, as may copied.
+func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner, id groupID, group Group, copied *groupCopy) (runner *groupRunner) {
 	switch {
 	case previous == nil:
 		runner = t.newGroupRunner(id, group, t.newGroupResources(id))
 		runner.needsCatchUp = t.isTakeover && t.getGroups() == nil
+		runner.store.copied.Store(copied)
+		if !t.isTakeover && t.getGroups() == nil {
+			runner.state.interruptionTime = time.Now()
+		}
 	case previous.text.digest == describeText(group).digest:
 		return previous
 	default:

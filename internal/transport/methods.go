@@ -113,6 +113,7 @@ var (
 	MethodReloadRules      = Method{ID: 801, Class: ClassControl} // a tenant whose rules have changed, none
 	MethodGetRuleStatuses  = Method{ID: 802, Class: ClassBulk}    // a tenant, []GroupStatus
 	MethodListRules        = Method{ID: 803, Class: ClassBulk}    // the digest of the known listing, the current listing
+	MethodGetRuleCopies    = Method{ID: 804, Class: ClassBulk}    // the known digest of each tenant, their rules and alerts; cluster version 2
 )
 
 // Methods of usage.

@@ -9,6 +9,6 @@
 **Fix.** A sender first sends it as firing, and the resolution a second later. It does so only if this node has stored the alert's end,
 and the alert began after the last state that another node stored, or sent before a handover.
 
-**Cost.** That second delays the group's next notification. Without the bucket, such an alert is still sent only as resolved.
+**Cost.** That second delays the group's next notification. Without the bucket, [the copy of the other node](takeover-needed-the-bucket.md) decides.
 
 **Tests.** `TestAlertThatFiresOnlyDuringATakeoverIsSentOnceAsFiring`, `TestTakeoverPerformsTheMissedEvaluations`.

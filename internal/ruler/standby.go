@@ -1,0 +1,297 @@
+package ruler
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/model"
+	"ringlog/internal/parallel"
+	"ringlog/internal/version"
+	"ringlog/internal/wait"
+)
+
+// Each candidate that does not evaluate a tenant holds a copy of the evaluator's rules and alerts. A takeover uses the rules if
+// it cannot read the bucket, and the alerts if they are later than the stored ones. An evaluator fetches copies too, if another one may
+// have replaced it for a while without storing its alerts.
+
+var copyFeature = version.Feature{Name: "copies of rules and alerts on the other candidates", Version: 2}
+
+const (
+	// copyInterval spaces the polls of a node without the bucket. The others poll once in assignmentInterval.
+	copyInterval = time.Second
+	// copyConfirmationTimeout bounds the wait of a delivery for the other candidates.
+	copyConfirmationTimeout = 500 * time.Millisecond
+	// handbackDelay is how long a node that may have unsaved alerts keeps a tenant, so that an earlier candidate that is back can fetch them.
+	handbackDelay = 3 * assignmentInterval
+	// maxCopyAge is how long a copy is kept after an evaluator has last confirmed it. It exceeds the duration of a takeover.
+	maxCopyAge = time.Minute
+	// maxCopyResponseBytes is the size from which a response takes no further copy.
+	maxCopyResponseBytes = 2 << 20
+	copyQuotaDivisor     = 32
+)
+
+type copyRequest struct {
+	// KnownDigests has the digest of the caller's copy of each tenant, or 0.
+	KnownDigests map[string]uint64 `cbor:"1,keyasint"`
+	// IncludesHeld also asks for the copies that the node holds. The caller may have been their evaluator before a restart.
+	IncludesHeld bool `cbor:"2,keyasint,omitempty"`
+}
+
+// encodedCopy is the state of one tenant on its evaluator.
+type encodedCopy struct {
+	Digest uint64 `cbor:"1,keyasint"`
+	// Data is a tenantCopy as JSON in snappy's block format. It is nil if the caller has Digest.
+	Data []byte `cbor:"2,keyasint,omitempty"`
+}
+
+type tenantCopy struct {
+	DeletionID string      `json:"deletion_id"`
+	Groups     []groupCopy `json:"groups"`
+}
+
+type groupCopy struct {
+	Namespace string       `json:"namespace"`
+	Group     Group        `json:"group"`
+	Alerts    storedAlerts `json:"alerts"`
+	// SentTime is alertStore.sentTime.
+	SentTime time.Time `json:"sent_time"`
+}
+
+// evaluatedAlerts is the latest result of a group that rests on a successful query of any node. It is immutable.
+type evaluatedAlerts struct {
+	storedAlerts
+	// digest changes when needsSave would hold.
+	digest uint64
+}
+
+// shareState sets what serveCopies returns for the group.
+func (g *groupRunner) shareState(state *groupState) {
+	if g.store.evaluated.Load() != nil && state.time.After(state.evaluatedTime) {
+		return
+	}
+	digest := state.summary.stateDigest + state.getNotificationDigest()
+	if state.summary.hasPending {
+		digest += uint64(state.time.Truncate(pendingSaveInterval).Unix())
+	}
+	g.store.evaluated.Store(&evaluatedAlerts{storedAlerts{state.time, state.alerts}, digest})
+}
+
+// serveCopies returns a copy of the tenants of request that this node evaluates.
+func (r *Ruler) serveCopies(ctx context.Context, request copyRequest) (map[string]encodedCopy, error) {
+	copies, size := map[string]encodedCopy{}, 0
+	for tenant, knownDigest := range request.KnownDigests {
+		runner := (*r.runners.Load())[tenant]
+		if runner == nil || runner.getGroups() == nil || runner.hasOtherOwner() || r.hasHandedOver() {
+			if held := r.getHeldCopy(tenant); request.IncludesHeld && held.Data != nil {
+				copies[tenant] = held
+			}
+			continue
+		}
+		if encoded, isComplete := runner.encodeCopy(ctx, knownDigest, size < maxCopyResponseBytes); isComplete {
+			copies[tenant], size = encoded, size+len(encoded.Data)
+		}
+	}
+	return copies, nil
+}
+
+func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAddData bool) (encoded encodedCopy, isComplete bool) {
+	groups := map[*groupRunner]groupCopy{}
+	for _, runner := range t.getGroups() {
+		evaluated := runner.store.evaluated.Load()
+		if evaluated == nil {
+			return encoded, false
+		}
+		sentTime := *runner.store.sentTime.Load()
+		groups[runner] = groupCopy{Namespace: runner.id.namespace, Alerts: evaluated.storedAlerts, SentTime: sentTime}
+		encoded.Digest += xxh3.HashStringSeed(runner.store.key, runner.store.writerID^runner.text.digest.Lo^evaluated.digest^uint64(sentTime.Unix())<<32)
+	}
+	if encoded.Digest == knownDigest || !mayAddData {
+		return encoded, encoded.Digest == knownDigest
+	}
+	result, loadDocument := tenantCopy{DeletionID: t.deletionID}, sync.OnceValues(func() (Namespaces, error) { return t.loadDocument(ctx) })
+	for runner, item := range groups {
+		var err error
+		if item.Group, err = runner.getCompleteGroup(loadDocument); err != nil {
+			return encoded, false
+		}
+		result.Groups = append(result.Groups, item)
+	}
+	text, err := json.Marshal(result)
+	// The result of Encode has the capacity of the worst case.
+	encoded.Data = slices.Clone(snappy.Encode(nil, text))
+	return encoded, err == nil
+}
+
+// decodeCopy reports false if data is absent, or from another owner of the tenant's ID.
+func (t *tenantRunner) decodeCopy(data []byte) (decoded tenantCopy, isValid bool) {
+	text, err := snappy.Decode(nil, data)
+	return decoded, err == nil && json.Unmarshal(text, &decoded) == nil && decoded.DeletionID == t.deletionID
+}
+
+func (c tenantCopy) getRules() Namespaces {
+	rules := Namespaces{}
+	for _, item := range c.Groups {
+		rules[item.Namespace] = append(rules[item.Namespace], item.Group)
+	}
+	return rules
+}
+
+// findGroup returns nil if c lacks the group.
+func (c tenantCopy) findGroup(id groupID) *groupCopy {
+	for _, item := range c.Groups {
+		if id == (groupID{item.Namespace, item.Group.Name}) {
+			return &item
+		}
+	}
+	return nil
+}
+
+// heldCopies holds the latest copy of each tenant. It is safe for concurrent use.
+type heldCopies struct {
+	mutex    sync.Mutex
+	byTenant map[string]heldCopy
+	size     int64
+}
+
+// heldCopy has no Data if that has not fit.
+type heldCopy struct {
+	encodedCopy
+	confirmationTime time.Time
+}
+
+func (r *Ruler) getHeldCopy(tenant string) encodedCopy {
+	r.copies.mutex.Lock()
+	defer r.copies.mutex.Unlock()
+	if held := r.copies.byTenant[tenant]; time.Since(held.confirmationTime) <= maxCopyAge {
+		return held.encodedCopy
+	}
+	return encodedCopy{}
+}
+
+// updateHeldCopies adds received, and removes the old copies. Beyond the quota it drops the largest ones, so that no tenant displaces the others.
+func (r *Ruler) updateHeldCopies(received map[string]encodedCopy) {
+	h := &r.copies
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for tenant, encoded := range received {
+		if held := h.byTenant[tenant]; encoded.Data != nil {
+			h.byTenant[tenant] = heldCopy{encoded, time.Now()}
+		} else if held.Digest == encoded.Digest {
+			h.byTenant[tenant] = heldCopy{held.encodedCopy, time.Now()}
+		}
+	}
+	var size int64
+	for tenant, held := range h.byTenant {
+		if time.Since(held.confirmationTime) > maxCopyAge || !r.isActive(tenant) {
+			delete(h.byTenant, tenant)
+		} else {
+			size += int64(len(held.Data))
+		}
+	}
+	if capacity := r.config.Memory.GetBudgetBytes() / copyQuotaDivisor; size > capacity {
+		compareSizes := func(a, b string) int { return len(h.byTenant[b].Data) - len(h.byTenant[a].Data) }
+		for tenants := slices.SortedFunc(maps.Keys(h.byTenant), compareSizes); size > capacity; tenants = tenants[1:] {
+			held := h.byTenant[tenants[0]]
+			size, held.Data = size-int64(len(held.Data)), nil
+			h.byTenant[tenants[0]] = held
+		}
+	}
+	if size != h.size {
+		r.config.Memory.AddUnreservedBytes(size - h.size)
+		h.size = size
+	}
+}
+
+// followCopies polls the other candidates until ctx ends.
+func (r *Ruler) followCopies(ctx context.Context) {
+	var position candidacy
+	var pollTime time.Time
+	for wait.Sleep(ctx, copyInterval) {
+		canReadBucket := r.config.CanReadBucket()
+		if canReadBucket && time.Since(pollTime) < assignmentInterval {
+			continue
+		}
+		pollTime = time.Now()
+		r.updateCandidacy(&position)
+		r.updateHeldCopies(nil)
+		tenantsByPeer := map[model.Peer][]string{}
+		for tenant, peers := range position.others {
+			if r.isActive(tenant) && (!canReadBucket || (*r.runners.Load())[tenant] == nil) {
+				for _, peer := range peers {
+					tenantsByPeer[peer] = append(tenantsByPeer[peer], tenant)
+				}
+			}
+		}
+		r.fetchCopies(ctx, tenantsByPeer, false, callTimeout)
+	}
+}
+
+// fetchOwnCopy makes the groups take in what another evaluator of the tenant knows. Before they exist, it fetches any copy.
+func (t *tenantRunner) fetchOwnCopy(ctx context.Context) {
+	tenantsByPeer := map[model.Peer][]string{}
+	for _, peer := range getCandidates(t.config.Rings.Current(), t.tenant) {
+		if peer.ID != t.config.NodeID {
+			tenantsByPeer[peer] = []string{t.tenant}
+		}
+	}
+	t.fetchCopies(ctx, tenantsByPeer, t.getGroups() == nil, copyConfirmationTimeout)
+}
+
+func (r *Ruler) fetchCopies(ctx context.Context, tenantsByPeer map[model.Peer][]string, includesHeld bool, timeout time.Duration) {
+	if current := r.config.Rings.Current(); current == nil || current.GetClusterVersion() < copyFeature.Version {
+		return
+	}
+	peers := slices.Collect(maps.Keys(tenantsByPeer))
+	// The copies of a peer that fails stay as they are.
+	_ = parallel.Runner{}.RunTasks(len(peers), maxParallelRequests, func(index int) error {
+		knownDigests := map[string]uint64{}
+		for _, tenant := range tenantsByPeer[peers[index]] {
+			knownDigests[tenant] = r.getHeldCopy(tenant).Digest
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		received, err := r.requestCopies(ctx, peers[index], copyRequest{knownDigests, includesHeld})
+		// A concurrent call that finds the digest held relies on the groups having the copy.
+		for tenant, encoded := range received {
+			if runner := (*r.runners.Load())[tenant]; runner != nil && encoded.Data != nil {
+				runner.offerCopy(encoded.Data)
+			}
+		}
+		if len(received) > 0 {
+			r.updateHeldCopies(received)
+		}
+		return err
+	})
+}
+
+// offerCopy makes each group in data load its alerts again.
+func (t *tenantRunner) offerCopy(data []byte) {
+	decoded, isValid := t.decodeCopy(data)
+	for id, runner := range t.getGroups() {
+		if copied := decoded.findGroup(id); isValid && copied != nil {
+			runner.store.copied.Store(copied)
+			runner.store.changeCount.Add(1)
+			runner.changeSignal.Notify()
+		}
+	}
+}
+
+// adoptCopy ignores an object that is older than one which the state has taken in, or than the alerts that a failed query has kept.
+func (g *groupRunner) adoptCopy(copied *groupCopy) {
+	object := copied.Alerts
+	if copied.SentTime.After(g.state.predecessorTime) {
+		g.state.predecessorTime = copied.SentTime
+	}
+	isLater := object.Time.After(g.state.adoptedTime) && (object.Time.After(g.state.evaluatedTime) || !g.state.hasFailedQuery)
+	if isLater && (g.state.mayLackUnsavedAlerts() || object.Time.After(g.getFollowingTime(g.state.time))) {
+		g.adoptAlerts(object)
+		g.state.copyTime = object.Time
+	}
+}

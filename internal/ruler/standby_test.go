@@ -1,0 +1,119 @@
+package ruler
+
+import (
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ringlog/internal/memory"
+	"ringlog/internal/require"
+)
+
+func (c *testCluster) setOutage(isOn bool) { c.listFaults(c.nodes[0])["outage of the bucket"](isOn) }
+
+// listStates returns whether each notification of pod was firing, without repetitions.
+func (c *testCluster) listStates(pod string) (states []bool) {
+	for _, item := range c.listNotifications("first.invalid") {
+		if item.Labels["pod"] == pod {
+			states = append(states, item.isFiring())
+		}
+	}
+	return slices.Compact(states)
+}
+
+func (c *testCluster) requireUnexpiredAlert(pod string) {
+	c.t.Helper()
+	received := slices.DeleteFunc(c.listNotifications("first.invalid"), func(item receivedNotification) bool { return item.Labels["pod"] != pod })
+	require.Equal(c.t, []bool{true}, c.listStates(pod))
+	require.Equal(c.t, true, received[len(received)-1].EndsAt.After(time.Now()))
+	require.Equal(c.t, received[0].StartsAt, received[len(received)-1].StartsAt)
+}
+
+func TestTakeoverDuringAnOutageOfTheBucketKeepsTheAlertsFiring(t *testing.T) {
+	for _, queriesNeedBucket := range []bool{false, true} {
+		runCluster(t, listOnePod, func(c *testCluster) {
+			c.queriesNeedBucket.Store(queriesNeedBucket)
+			c.storeGroup(newTestGroup(0))
+			time.Sleep(time.Minute)
+			c.setOutage(true)
+			c.nodes[0].stop()
+			time.Sleep(2 * alertLifetime)
+			c.requireUnexpiredAlert("a")
+			c.setOutage(false)
+			time.Sleep(2 * alertLifetime)
+			c.requireUnexpiredAlert("a")
+		})
+	}
+}
+
+func TestChangesDuringAnOutageSurviveATakeoverAndItsEnd(t *testing.T) {
+	var pod atomic.Pointer[string]
+	pod.Store(new("stored"))
+	runCluster(t, func(time.Time) []string { return []string{*pod.Load()} }, func(c *testCluster) {
+		c.storeGroup(newTestGroup(0))
+		time.Sleep(time.Minute)
+		c.setOutage(true)
+		pod.Store(new("before the takeover"))
+		time.Sleep(time.Minute)
+		c.nodes[0].pause.set(true)
+		time.Sleep(time.Minute)
+		pod.Store(new("after the takeover"))
+		time.Sleep(time.Minute)
+		// From here on no node can correct an old state by a query.
+		c.queriesNeedBucket.Store(true)
+		c.nodes[0].pause.set(false)
+		time.Sleep(2 * alertLifetime)
+		c.requireUnexpiredAlert("after the takeover")
+		c.setOutage(false)
+		time.Sleep(2 * alertLifetime)
+		c.requireUnexpiredAlert("after the takeover")
+		require.Equal(c.t, [][]bool{{true, false}, {true, false}}, [][]bool{c.listStates("stored"), c.listStates("before the takeover")})
+	})
+}
+
+func TestAlertThatFiresOnlyDuringATakeoverInAnOutageIsSentOnceAsFiring(t *testing.T) {
+	var pauseTime atomic.Pointer[time.Time]
+	runCluster(t, func(instant time.Time) []string {
+		if start := pauseTime.Load(); start != nil && instant.After(*start) && instant.Sub(*start) <= 10*time.Second {
+			return []string{strconv.Itoa(int(instant.Sub(*start).Seconds()))}
+		}
+		return nil
+	}, func(c *testCluster) {
+		c.storeGroup(newGroupWithInterval(time.Second))
+		time.Sleep(10 * time.Second)
+		c.setOutage(true)
+		time.Sleep(time.Minute + 500*time.Millisecond)
+		pauseTime.Store(new(time.Now()))
+		c.nodes[0].pause.set(true)
+		time.Sleep(20 * time.Second)
+		c.nodes[0].pause.set(false)
+		time.Sleep(time.Minute)
+		for pod := range 10 {
+			require.Equal(c.t, []bool{true, false}, c.listStates(strconv.Itoa(pod)))
+		}
+	})
+}
+
+func TestTakeoverDuringAnOutageRunsNoDeletedGroup(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		c.storeGroup(newTestGroup(0))
+		time.Sleep(time.Minute)
+		require.NoError(c.t, c.nodes[2].ruler.Load().deleteGroups(c.t.Context(), "acme", "shop", ""))
+		time.Sleep(2 * assignmentInterval)
+		c.setOutage(true)
+		c.nodes[0].stop()
+		earlierCount := len(c.listNotifications("first.invalid"))
+		time.Sleep(alertLifetime)
+		require.Equal(c.t, earlierCount, len(c.listNotifications("first.invalid")))
+	})
+}
+
+func TestCopiesBeyondTheQuotaLoseTheLargest(t *testing.T) {
+	r := newTestEvaluator(t).ruler
+	capacity := (*memory.Manager)(nil).GetBudgetBytes() / copyQuotaDivisor
+	r.updateHeldCopies(map[string]encodedCopy{"large": {1, make([]byte, capacity)}})
+	r.updateHeldCopies(map[string]encodedCopy{"small": {2, []byte("rules")}})
+	require.Equal(t, []encodedCopy{{Digest: 1}, {2, []byte("rules")}}, []encodedCopy{r.getHeldCopy("large"), r.getHeldCopy("small")})
+}
