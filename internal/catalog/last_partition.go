@@ -15,7 +15,7 @@ var errKeyFound = errors.New("the listing has a key")
 // FindLastPartition returns the highest partition ID that the stored data shows to have existed, and the key that shows
 // it. The ID is 0 if the bucket holds no data.
 func FindLastPartition(ctx context.Context, store bucket.Bucket) (last model.PartitionID, key string, err error) {
-	for _, prefix := range []string{level0Prefix, ledgerPrefix} {
+	for _, prefix := range []string{level0Prefix, ledgerPrefix, PartitionMarkerPrefix} {
 		err := store.List(ctx, prefix, func(info bucket.ObjectInfo) error {
 			text, _, _ := strings.Cut(strings.TrimPrefix(info.Key, prefix), "/")
 			if id, err := strconv.ParseUint(text, 10, 32); err == nil && model.PartitionID(id) > last {

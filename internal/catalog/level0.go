@@ -97,11 +97,13 @@ func (s *Store) listPartitions(ctx context.Context) (partitions []model.Partitio
 		}
 	}
 	ctx = bucket.WithSparseListing(ctx, path.Clean(level0Prefix))
-	for _, prefix := range []string{level0Prefix, ledgerPrefix} {
+	for _, prefix := range []string{level0Prefix, ledgerPrefix, PartitionMarkerPrefix} {
 		if err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
 			if partition, _, isLevel0 := ParseLevel0Key(info.Key); isLevel0 {
 				partitions = append(partitions, partition)
 			} else if partition, isLedger := ParseLedgerKey(info.Key); isLedger {
+				partitions = append(partitions, partition)
+			} else if partition, isMarker := parsePartitionMarkerKey(info.Key); isMarker {
 				partitions = append(partitions, partition)
 			}
 			return nil

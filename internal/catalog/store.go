@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -75,6 +76,8 @@ type Config struct {
 	RaiseMark func(context.Context) error
 	// ListRingPartitions, if not nil, returns the partitions of the ring. Those may have level-0 objects, but no ledger yet.
 	ListRingPartitions func(context.Context) ([]model.PartitionID, error)
+	// IsFeatureActive is that of version.Gate. If it is nil, MarkPartition does nothing.
+	IsFeatureActive func(version.Feature) bool
 	// Peers is nil where no node runs.
 	Peers Peers
 	// ShareRead lets a simulation replace the goroutine of a Catalog's shared read.
@@ -99,6 +102,9 @@ type Store struct {
 	lastUploads sync.Map
 
 	listRingPartitions func(context.Context) ([]model.PartitionID, error)
+	isFeatureActive    func(version.Feature) bool
+	// markedPartitions has a key for each partition whose MarkPartition has succeeded.
+	markedPartitions sync.Map
 }
 
 // NewStore returns a Store. It starts no goroutine.
@@ -129,6 +135,7 @@ func NewStore(config Config) *Store {
 		pages: newCache(config.CacheBytes/4*3, (*page).estimateMemory),
 
 		listRingPartitions: config.ListRingPartitions,
+		isFeatureActive:    config.IsFeatureActive,
 	}
 }
 

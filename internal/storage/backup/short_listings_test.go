@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/version"
 )
 
 func TestShortListingsChangeNoPrune(t *testing.T) {
@@ -71,4 +73,19 @@ func TestShortListingsHideNoLevel0ObjectAfterARebuildOfTheRing(t *testing.T) {
 	_, err = state.Rebuild(ctx, m.ring.ClusterID)
 	requireErrorIs(t, err, nil)
 	m.requireRecoveryOfUnpublishedObject(short)
+}
+
+func TestShortListingsHideNoLevel0ObjectWithoutTheRing(t *testing.T) {
+	source := buckettest.NewMemory()
+	store := catalog.NewStore(catalog.Config{Bucket: source, IsFeatureActive: func(version.Feature) bool { return true }})
+	lines := &testSource{Compactor: compactor.New(compactor.Config{Store: store}), t: t, store: store}
+	object := lines.flushEntry("acme")
+	short := buckettest.ShortListings{Bucket: source}
+	if last, _, err := catalog.FindLastPartition(t.Context(), short); last != 1 {
+		t.Errorf("the last partition is %d, with the error %v; expected 1", last, err)
+	}
+	requireErrorIs(t, runCompactor(short, func(storage *compactor.Compactor) error { return storage.RecoverLevel0(t.Context()) }), nil)
+	if manifest, err := store.ReadManifest(t.Context(), "acme"); err != nil || !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
+		t.Errorf("the manifest lacks the level-0 object, or has the error %v", err)
+	}
 }

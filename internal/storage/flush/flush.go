@@ -78,6 +78,10 @@ func EstimateMemory(records []*replica.Record, guaranteedBytes int64) int64 {
 // replica.ErrBatchTooLarge.
 func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []TenantRecords,
 ) (model.Level0Object, error) {
+	// The durability of the records must not depend on the marker. The next flush repeats it.
+	if err := f.config.Store.MarkPartition(ctx, partition); err != nil && ctx.Err() == nil {
+		f.config.Logger.Warn("cannot store the marker of a partition", "partition", partition, "error", err)
+	}
 	key := catalog.Level0Key(partition, id)
 	sizeHint := 0
 	for _, tenant := range tenants {

@@ -49,6 +49,7 @@ var Areas = []Area{
 	// A backup publishes the level-0 objects first.
 	{Prefix: "level0/"},
 	{Prefix: "ledgers/"},
+	{Prefix: catalog.PartitionMarkerPrefix},
 	// A day takes in counters, which are then deleted, and totals of the manifests, which must not be older.
 	{Prefix: usage.CounterPrefix, IsBackedUp: true, ListRoots: usage.ListCounterKeys, LoadSnapshot: newDocumentLoader(usage.VerifyCounters)},
 	{

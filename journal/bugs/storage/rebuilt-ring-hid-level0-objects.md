@@ -9,6 +9,6 @@ got 200 without their flushed lines.
 
 **Fix.** Before the ring is replaced, each partition with level-0 objects gets an empty ledger, unless it has one.
 
-**Cost.** One listing for each partition. On such a store, a partition can still be missed if the ring was lost before the command.
+**Cost.** One listing for each partition. A ring that was lost before the command [needed a further fix](lost-ring-hid-level0-objects.md).
 
 **Tests.** `TestShortListingsHideNoLevel0ObjectAfterARebuildOfTheRing`.

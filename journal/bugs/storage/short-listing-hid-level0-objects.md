@@ -11,8 +11,8 @@ early](../backup/short-listing-refused-a-backup.md).
 **Fix.** Each partition that the ring, a ledger or that listing names is listed by itself. A deferred section counts as missing only after a listing
 of its own key.
 
-**Cost.** One listing for each partition that has a ledger, in each pass over level 0. On such a store, a partition that has never published can still
-be missed if the ring is lost too, and so can a tenant that has neither a manifest nor a marker.
+**Cost.** One listing for each partition that has a ledger, in each pass over level 0. On such a store, a tenant that has neither a manifest nor a marker can still
+be missed. A partition that has never published [has a marker of its own](lost-ring-hid-level0-objects.md).
 
 **Test.** `TestShortListingsHideNoLevel0ObjectFromAnErasure`, `TestShortListingsHideNoLevel0ObjectFromARecovery` and
 `TestShortListingsMakeNoDeferredSectionMissing`.
