@@ -255,7 +255,10 @@ func (g *groupRunner) getConfirmedState(ctx context.Context) (*groupState, error
 	isOld := !g.config.Clock.Now().Before(g.getFollowingTime(state.time))
 	// A replay without the bucket requires that it is still unreachable after a pause.
 	mayHaveRecovered := state.mayLackUnsavedAlerts() && g.store.isUnreachable.Load()
-	hasReadStore := (state.isUnverified || isOld || mayHaveRecovered) && g.store.detectChange(ctx, changeDetectionTimeout) == nil
+	hasReadStore := false
+	if state.isUnverified || isOld || mayHaveRecovered {
+		hasReadStore = g.store.detectChange(ctx, changeDetectionTimeout) == nil
+	}
 	if isOld || state.mayLackUnsavedAlerts() {
 		g.fetchOwnCopy(ctx)
 	}
