@@ -11,4 +11,4 @@ and passes them on in its next renewal.
 
 **Cost.** A new field of the forwarded push, which needs cluster version 2.
 
-**Test.** `TestForwardedPushDoesNotRefillTheAllowanceOfARefusedTenant`.
+**Test.** `TestForwardedPushDoesNotRefillTheAllowanceOfARefusedTenant`. The tester's script passes; before the fix, it showed 139% of the limit.

@@ -12,4 +12,4 @@ rejected: an outage of the bucket that begins during a ring change would take ou
 
 **Cost.** A new RPC method, which needs cluster version 2. Queries that need the bucket still get 503 on such a node.
 
-**Test.** `TestNodeWithoutTheBucketCopiesTheRingFromAPeer` and `TestNodeWithoutTheBucketAcceptsPushesAfterARingChange`.
+**Test.** `TestNodeWithoutTheBucketCopiesTheRingFromAPeer` and `TestNodeWithoutTheBucketAcceptsPushesAfterARingChange`. The tester's script passes.

@@ -10,8 +10,8 @@ could also fit between two pauses.
 **Fix.** The whole pause counts toward the saturation. After a pause of 75 ms during urgent work, the measurement lasts a whole period of 100 ms, until it
 shows a quarter of a core. The tester's script then found the node unready after 3 to 5 s, in three runs.
 
-**Cost.** Those long measurements. In single runs on three cores, beside 4, 8 and 12 spinning processes, a saturated node stayed ready. With a
-trigger of 50 ms it did not beside 12, where its share is 19%. Beside 16, the earlier code made it unready too.
+**Cost.** Those long measurements. On three cores beside 8 spinning processes, a saturated node stayed ready in two runs. Beside 12, where it gets just
+under a fifth of a core, it became unready in two of three runs, and in three of three with only this fix reverted.
 
 **Still open: a node with half of its CPU time.** No fix was built. A higher threshold than a fifth of a core is met by any saturated node of a shared
 machine, and a long queue is caused by work, which a load balancer would move to the next node. A safe rule must compare the speeds of the nodes, which
