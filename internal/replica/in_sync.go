@@ -148,8 +148,11 @@ func (r *Replica) releasePeer(p *peer, ringVersion uint64) {
 	}
 }
 
+func (p *peer) isVoting(now time.Time) bool { return !p.isLost && now.Sub(p.votingTime) < peerTimeout }
+
+// isMissing is the opposite of isVoting, except for peerTimeout after a start or a pause, when both may be false.
 func (r *Replica) isMissing(p *peer, now time.Time) bool {
-	return p.isLost || min(now.Sub(p.votingTime), now.Sub(r.resumeTime)) >= peerTimeout && !r.isTickOverdue(now)
+	return p.isLost || !p.isVoting(now) && now.Sub(r.resumeTime) >= peerTimeout && !r.isTickOverdue(now)
 }
 
 // canPairWith reports whether this replica is ready (T19), and p is its only peer that may vote.
@@ -192,10 +195,12 @@ func (r *Replica) flushOnlyCopies(now time.Time) {
 	r.request.isAlone = isAlone
 }
 
+// shouldWithdraw needs summaries that show the return of both peers: a pause of this process resets isMissing, and a survivor
+// gets no second grant. The loss of the grantor ends only a request whose copy is incomplete.
 func (r *Replica) shouldWithdraw(now time.Time) bool {
 	isRefused := !r.request.hasGrant && !r.request.grantor.offersGrant(now)
-	hasMissingPeer := slices.ContainsFunc(r.peers, func(p *peer) bool { return r.isMissing(p, now) })
-	return isRefused || !hasMissingPeer || !r.isReady || r.isStopping() || r.request.grantor.isLost
+	hasLostCopySource := r.request.grantor.isLost && !r.request.isInSync
+	return isRefused || hasLostCopySource || r.peers[0].isVoting(now) && r.peers[1].isVoting(now) || !r.isReady || r.isStopping()
 }
 
 func (r *Replica) withdrawRequest() {

@@ -107,6 +107,11 @@ func (f *faultInjector) loseDisks() {
 	for _, id := range partition.Replicas[:drawElement(f.random, 2, 2, 3)] {
 		victims = append(victims, f.getDeployment(id))
 	}
+	f.loseNodes(victims)
+}
+
+// loseNodes destroys victims, unless that exceeds the tolerated faults, and schedules their declaration as lost.
+func (f *faultInjector) loseNodes(victims []*deployment) {
 	if f.destroyed != nil || len(f.lostNodes) > 0 || slices.ContainsFunc(victims, func(d *deployment) bool { return !f.canLoseData(d) }) {
 		return
 	}

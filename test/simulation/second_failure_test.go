@@ -42,7 +42,7 @@ func TestSurvivorAnswersQueriesAfterAPause(t *testing.T) {
 	s := newSurvivorTrap(t)
 	s.nodes[s.a].pausedUntil = s.now + 2*time.Second
 	s.runFor(5 * time.Second)
-	knownbug.Expect(t, "A pause of the last replica stops queries", s.retryQuery)
+	s.checkError(s.retryQuery())
 }
 
 func TestSurvivorAnswersQueriesAfterOnePeerIsDeclaredLost(t *testing.T) {
@@ -54,7 +54,63 @@ func TestSurvivorAnswersQueriesAfterOnePeerIsDeclaredLost(t *testing.T) {
 	s = newSurvivorTrap(t)
 	s.declareLost(s.b)
 	s.runFor(5 * time.Second)
-	knownbug.Expect(t, "Declaring the second failed node lost stops queries", s.retryQuery)
+	s.checkError(s.retryQuery())
+}
+
+// B still runs with the ring from before the declaration, and so do C and the writer. C has never granted A.
+func TestLostGrantorAcknowledgesNothingWithoutTheSurvivor(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		s := newQuietTrap(t)
+		s.formPair()
+		s.cutOffHost(s.a)
+		s.cutCounts[s.a][bucketHost]--
+		s.cutCounts[bucketHost][s.a]--
+		if s.setDelaysTo(summaryMessage, nil); isRestarted {
+			s.restartOn(s.b, s.getDisk(s.b))
+			s.waitUntilReady(s.b)
+		}
+		s.cutLink(s.b, bucketHost)
+		s.cutLink(s.c, bucketHost)
+		writer := s.client
+		s.client = s.newClient(1)
+		s.declareLost(s.b)
+		s.advanceRing(s.a)
+		s.runFor(10 * time.Second)
+		if s.runTask(writer.process, time.Minute, func() error { return writer.writeEntry(s.addEntry("a"), s.partition) }) == nil {
+			t.Errorf("isRestarted = %v: B and C have acknowledged a write without A", isRestarted)
+		}
+		s.checkError(s.tryQueryOn(s.a))
+	}
+}
+
+// startSurvivorFaults cuts off one replica, and then destroys another, which an operator declares lost. It also pauses the third.
+func (f *faultInjector) startSurvivorFaults() (check func()) {
+	f.repeatUntilHealed(20*time.Second, func() {
+		partition, ranks := drawElement(f.random, f.readRing().Ring.Partitions...), f.random.Perm(model.ReplicaCount)
+		getReplica := func(index int) *deployment { return f.getDeployment(partition.Replicas[ranks[index]]) }
+		survivor, grantor, absent := getReplica(0), getReplica(1), getReplica(2)
+		f.schedule(nil, f.drawDuration(5*time.Second, 25*time.Second), f.cutOffHost(absent.host))
+		f.schedule(nil, f.drawDuration(3*time.Second, 8*time.Second), func() {
+			if !f.isHealed {
+				f.loseNodes([]*deployment{grantor})
+			}
+		})
+		f.schedule(nil, f.drawDuration(3*time.Second, 15*time.Second), func() {
+			if n := f.nodes[survivor.host]; n != nil && !f.isHealed {
+				n.pausedUntil = f.now + f.drawDuration(time.Second, 5*time.Second)
+			}
+		})
+	})
+	return func() {}
+}
+
+func TestRandomFaultsAroundASurvivor(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
+		if w := runSeed(seed, (*faultInjector).startSurvivorFaults); w.violation != nil {
+			t.Errorf("seed %d: %v", seed, w.violation)
+		}
+	}
 }
 
 // waitForWriteQuorums fails unless each partition of the write placement has a running quorum within failoverTimeout.
