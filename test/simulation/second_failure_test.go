@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -126,39 +127,57 @@ func (s *trap) waitForWriteQuorums() error {
 	return nil
 }
 
-// The failed zone has three nodes. With seven nodes, the failed ones are then the majority.
+// The failed zone is the largest, so the failed nodes may be the majority. Each digit of zones is the zone of one node.
 func TestFailoverAfterTheLargestZoneAndThenANode(t *testing.T) {
-	failZoneAndNode := func(nodeCount int) *trap {
-		s := newTrap(t, nodeCount)
-		s.killNodes(0, 3, 6)
-		s.runFor(15 * time.Second)
-		s.killNodes(1)
-		return s
+	for _, zones := range []string{"0120120", "01201201", "0120110", "01201200"} {
+		for _, victim := range []int{1, 2} {
+			t.Run(fmt.Sprint(zones, " node ", victim), func(t *testing.T) {
+				s := newTrap(t, 3)
+				var failedHosts []int
+				for host, zone := range zones {
+					if host >= len(s.deployments) {
+						s.addNode()
+						s.deployments[host].zone = "zone-" + string(zone)
+						s.restartOn(host, s.getDisk(host))
+					}
+					if zone == '0' {
+						failedHosts = append(failedHosts, host)
+					}
+				}
+				s.require("each node has a partition", s.runUntil(time.Minute, func() bool {
+					r := s.readRing().Ring
+					return len(r.Placements) == 1 && len(r.Partitions) == len(zones)
+				}))
+				s.runFor(5 * time.Second)
+				s.killNodes(failedHosts...)
+				s.runFor(15 * time.Second)
+				s.killNodes(victim)
+				s.checkError(s.waitForWriteQuorums())
+				s.checkError(s.retryQuery())
+			})
+		}
 	}
-	s := failZoneAndNode(8)
-	s.checkError(s.waitForWriteQuorums())
-	knownbug.Expect(t, "A zone and then a node can stop pushes on seven nodes", failZoneAndNode(7).waitForWriteQuorums)
 }
 
 // C has crashed long before a fourth node joins. Its zone has no other node, so each new partition has C as a replica.
 func TestNewPartitionWithACrashedReplicaHasASurvivor(t *testing.T) {
-	failAfterJoin := func(delay time.Duration) *trap {
+	for _, isWritable := range []bool{true, false} {
 		s := newTrap(t, 3)
 		s.writeEntry(s.client, s.partition)
 		s.killNodes(2)
 		s.runFor(20 * time.Second)
-		previousNumber := s.readRing().Ring.GetWritePlacement().Number
 		s.addNode()
-		s.require("a new placement is writable", s.runUntil(time.Minute, func() bool {
-			return s.readRing().Ring.GetWritePlacement().Number > previousNumber
+		s.require("the ring has a new placement", s.runUntil(time.Minute, func() bool {
+			newest := slices.MaxFunc(s.readRing().Ring.Placements, func(a, b ring.Placement) int { return cmp.Compare(a.Number, b.Number) })
+			return newest.Number > 1 && newest.Writable == isWritable
 		}))
-		s.runFor(delay)
+		s.runFor(500 * time.Millisecond)
 		s.killNodes(1)
-		return s
+		failureTime := s.now
+		if s.checkError(s.retryQuery()); s.now-failureTime > 10*time.Second {
+			t.Errorf("isWritable = %v: queries have failed for %v, expected at most 10s", isWritable, s.now-failureTime)
+		}
 	}
-	s := failAfterJoin(8 * time.Second)
-	s.checkError(s.retryQuery())
-	knownbug.Expect(t, "A second failure just after a ring change stops queries", failAfterJoin(500*time.Millisecond).retryQuery)
 }
 
 // A is the controller. B restarts without a link to it, and the client stands for the distributor of B.

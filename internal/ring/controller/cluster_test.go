@@ -125,6 +125,7 @@ func (c *fakeCluster) getStatus(node *fakeNode) controller.NodeStatus {
 				status.PeerSilence[rank] = time.Hour
 			} else if !peer.stoppedAt.IsZero() {
 				status.PeerSilence[rank] = c.now.Sub(peer.stoppedAt)
+				status.IsInSync = status.IsInSync || status.PeerSilence[rank] >= 3*time.Second
 			}
 		}
 		if c.editStatus != nil {

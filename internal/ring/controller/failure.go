@@ -60,7 +60,7 @@ func (d *decision) replaceDeadNodes() {
 		return
 	}
 	reachableCount, zoneOutages := d.countReachableIngesters()
-	isClusterOutage := !d.isolatedSince.IsZero() || d.countUnreachablePartitions() > maxLaggingPartitions
+	isRingBlocked := d.countUnreachablePartitions() > maxLaggingPartitions
 	silences := d.getPeerSilences()
 	lacksRunningQuorum := d.findNodesWithoutRunningQuorum()
 	for i, node := range d.next.Nodes {
@@ -70,6 +70,9 @@ func (d *decision) replaceDeadNodes() {
 		}
 		isIngester := node.Roles.Has(ring.RoleIngester)
 		isZoneOutage := isIngester && zoneOutages[node.Zone] && !d.isStopped(node.ID)
+		// A failed zone and one more node may be the majority. A partition with a survivor takes no writes on either side of a
+		// network split, so an isolated controller replaces it too.
+		isClusterOutage := isRingBlocked || !d.isolatedSince.IsZero() && !d.hasLeftSurvivor(node.ID)
 		if isClusterOutage || isZoneOutage {
 			// Nodes return from an outage one by one, and the last ones must not be replaced just before they do.
 			d.unreachableSince[node.ID] = d.now

@@ -13,6 +13,9 @@ const (
 	maxLaggingPartitions = ring.MinShardSize - 1
 	// pendingTimeout is how long a placement may take to become writable before it is abandoned.
 	pendingTimeout = 15 * time.Second
+	// pairingTimeout is how long a placement waits for the replicas of a new partition to be in sync without an unreachable third.
+	// They need 3 s, and do not start if only the controller cannot reach it.
+	pairingTimeout = 6 * time.Second
 	// maxFenceDelay is how long the fence waits for reachable nodes to learn of a writable placement.
 	maxFenceDelay = 5 * time.Second
 )
@@ -60,9 +63,15 @@ func (d *decision) resolvePendingPlacement() {
 	if newest.Writable {
 		return
 	}
-	if d.countLaggingPartitions(newest.Number) <= maxLaggingPartitions && d.areNewPartitionsReady(newest) {
+	elapsed, added := d.pendingTimer.getElapsed(d.now, newest.Number), d.selectNewPartitions(newest)
+	// The replacement of a partition that refuses pushes does not wait.
+	awaitsPairing := elapsed < pairingTimeout && !slices.ContainsFunc(d.next.GetPlacementPartitions(d.next.GetWritePlacement()), d.lacksWriteQuorum)
+	areReady := !slices.ContainsFunc(added, func(partition ring.Partition) bool {
+		return !d.replies.hasQuorum(partition, isReady) || awaitsPairing && d.isPairing(partition)
+	})
+	if areReady && d.countLaggingPartitions(newest.Number) <= maxLaggingPartitions {
 		newest.Writable = true
-	} else if d.pendingTimer.getElapsed(d.now, newest.Number) >= pendingTimeout {
+	} else if elapsed >= pendingTimeout || slices.ContainsFunc(added, d.lacksReachableQuorum) {
 		d.next.Placements = d.next.Placements[:newestIndex]
 	}
 }
@@ -81,12 +90,39 @@ func (d *decision) countLaggingPartitions(version uint64) (count int) {
 // countUnreachablePartitions counts the live partitions, except lost ones, in which no quorum has replied or stopped.
 func (d *decision) countUnreachablePartitions() int { return d.countLaggingPartitions(0) }
 
-// areNewPartitionsReady reports whether each partition that pending adds can accept writes.
-func (d *decision) areNewPartitionsReady(pending *ring.Placement) bool {
+// selectNewPartitions returns the partitions that pending adds.
+func (d *decision) selectNewPartitions(pending *ring.Placement) (added []ring.Partition) {
 	lastExistingID := slices.Max(d.next.GetWritePlacement().Partitions)
-	return !slices.ContainsFunc(d.next.GetPlacementPartitions(pending), func(partition ring.Partition) bool {
-		return partition.ID > lastExistingID && !d.replies.hasQuorum(partition, isReady)
-	})
+	for _, partition := range d.next.GetPlacementPartitions(pending) {
+		if partition.ID > lastExistingID {
+			added = append(added, partition)
+		}
+	}
+	return added
+}
+
+func (d *decision) countReachableNodes(partition ring.Partition) (count int) {
+	for _, id := range partition.Replicas {
+		if d.replies.has(id) {
+			count++
+		}
+	}
+	return count
+}
+
+// isPairing reports whether partition has an unreachable node, and would have no survivor after one more failure.
+func (d *decision) isPairing(partition ring.Partition) bool {
+	return d.countReachableNodes(partition) < model.ReplicaCount &&
+		!d.replies.hasQuorum(partition, func(status *ring.ReplicaStatus) bool { return status.IsInSync })
+}
+
+func (d *decision) lacksWriteQuorum(partition ring.Partition) bool {
+	return !d.replies.hasQuorum(partition, isReady) || d.replies.requiresAbsentReplica(partition, 0)
+}
+
+// lacksReachableQuorum ends a pending placement early, since queries read its partitions too.
+func (d *decision) lacksReachableQuorum(partition ring.Partition) bool {
+	return d.countReachableNodes(partition) < model.QuorumSize
 }
 
 // raiseFence stops writes under the old placements. It first lets the distributors switch, so that no push has to
