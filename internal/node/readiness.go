@@ -120,8 +120,12 @@ func (s *services) checkStart(ctx context.Context) error {
 	if s.ingester == nil && len(current.GetNodePartitions(s.identity.ID)) > 0 {
 		return errors.New("the ring still assigns replicas to this node, but --roles lacks ingester")
 	}
-	if slices.ContainsFunc(s.getReplicaStatuses(), func(replica ring.ReplicaStatus) bool { return !replica.Ready || replica.IsAwaitingRelease }) {
+	replicas := s.getReplicaStatuses()
+	if slices.ContainsFunc(replicas, func(replica ring.ReplicaStatus) bool { return !replica.Ready }) {
 		return errCatchingUp
+	}
+	if slices.ContainsFunc(replicas, func(replica ring.ReplicaStatus) bool { return replica.IsAwaitingRelease }) {
+		return fmt.Errorf("%w; if this lasts, check the RPC connections between this node and each of them", errCatchingUp)
 	}
 	if err := s.propagation.CheckReadiness(); err != nil {
 		return err

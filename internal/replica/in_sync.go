@@ -196,11 +196,12 @@ func (r *Replica) flushOnlyCopies(now time.Time) {
 }
 
 // shouldWithdraw needs summaries that show the return of both peers: a pause of this process resets isMissing, and a survivor
-// gets no second grant. The loss of the grantor ends only a request whose copy is incomplete.
+// gets no second grant. A grantor that is declared lost still requires this replica if it runs, so that ends the request only
+// if the copy is incomplete, or if the whole partition is lost.
 func (r *Replica) shouldWithdraw(now time.Time) bool {
 	isRefused := !r.request.hasGrant && !r.request.grantor.offersGrant(now)
-	hasLostCopySource := r.request.grantor.isLost && !r.request.isInSync
-	return isRefused || hasLostCopySource || r.peers[0].isVoting(now) && r.peers[1].isVoting(now) || !r.isReady || r.isStopping()
+	isObsolete := r.request.grantor.isLost && (!r.request.isInSync || r.getOtherPeer(r.request.grantor).isLost)
+	return isRefused || isObsolete || r.peers[0].isVoting(now) && r.peers[1].isVoting(now) || !r.isReady || r.isStopping()
 }
 
 func (r *Replica) withdrawRequest() {
@@ -234,10 +235,17 @@ func (r *Replica) summarizeGrants(p *peer, now time.Time) GrantSummary {
 const releaseTimeout = 10 * time.Second
 
 // isAwaitingRelease reports whether the replica has just caught up, and a requirement that is about to end would still block
-// writes: now, or once a rolling restart stops the next node.
+// writes: now, or once a rolling restart stops the next node. releaseTimeout does not apply to a required peer that only this
+// node cannot reach, since other nodes then take the pushes that this one would refuse.
 func (r *Replica) isAwaitingRelease(now time.Time) bool {
-	if !r.isReady || r.isRetired() || r.isFirstGeneration() || now.Sub(r.readyTime) >= releaseTimeout {
+	if !r.isReady || r.isRetired() || r.isFirstGeneration() {
 		return false
+	}
+	if now.Sub(r.readyTime) >= releaseTimeout {
+		return slices.ContainsFunc(r.peers, func(p *peer) bool {
+			other := r.getOtherPeer(p)
+			return p.isRequired() && !p.isReachable(now) && other.isConnected(now) && other.summary.IsThirdReplicaReachable
+		})
 	}
 	var missing RankSet
 	required := r.GetVote().Required

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
@@ -191,13 +190,27 @@ func TestRestartWithoutALinkToTheControllerLeavesANodeWritingOrUnready(t *testin
 	s.writeEntry(s.client, s.partition)
 	s.restartOn(s.b, s.getDisk(s.b))
 	s.runFor(2 * failoverTimeout)
-	knownbug.Expect(t, "A restart without a link to the controller refuses pushes", func() error {
-		if !s.isReady(s.b) || s.getReplica(s.b).GetStatus().IsAwaitingRelease {
-			return nil
-		}
+	pushEntry := func() error {
 		return s.runTask(s.client.process, time.Minute, func() error {
 			s.checkError(s.client.refreshRing())
 			return s.client.pushEntry(s.addEntry("a"))
 		})
-	})
+	}
+	isNodeReady := func() bool { return s.isReady(s.b) && !s.getReplica(s.b).GetStatus().IsAwaitingRelease }
+	if isNodeReady() {
+		s.checkError(pushEntry())
+	}
+	s.cutCounts[s.a][s.b], s.cutCounts[s.b][s.a] = 0, 0
+	s.require("B is ready once the link is back", s.runUntil(10*time.Second, isNodeReady))
+	s.checkError(pushEntry())
+}
+
+// No other node could take the pushes, and B still answers queries.
+func TestRestartBesideACrashedPeerEndsInReadinessWithoutAController(t *testing.T) {
+	s := newTrap(t, 3)
+	s.stopController()
+	s.killNodes(s.c)
+	s.restartOn(s.b, s.getDisk(s.b))
+	s.waitUntilReady(s.b)
+	s.require("B awaits no release", s.runUntil(15*time.Second, func() bool { return !s.getReplica(s.b).GetStatus().IsAwaitingRelease }))
 }

@@ -27,7 +27,8 @@ const (
 	maxPeerReuseCount     = 10
 )
 
-var errNoOutboundRPC = errors.New("the ring controller reaches this node, but this node opens no RPC connection to it or to other peers")
+var errNoOutboundRPC = errors.New("the ring controller reaches this node, but this node opens no RPC connection to it or to other peers; " +
+	"check the outbound connections of this node, and the RPC port of the controller")
 
 // connectivityDetector decides whether a node's RPC connections work in only one direction. The others see such a node
 // alive, although it cannot do its work. A node that is cut off altogether cannot tell that from an outage of its peers.
