@@ -30,7 +30,7 @@ func newExportCommand() *cobra.Command {
 		Long: `Export writes the lines of a log query to FILE as JSON Lines, oldest first, and compares their number with the server's count.
 --url may be any server with the Loki API. After an interruption, the same command continues FILE.partial. FILE may be - for
 standard output, which cannot be continued.`,
-		Example: `  ringlog export '{service_name=~".+"}' history.jsonl --since 30d --url http://loki:3100`,
+		Example: `  ringlog export '{service_name!=""}' history.jsonl --since 30d --url http://loki:3100`,
 		Args:    cobra.ExactArgs(2),
 	}
 	connection := addClientFlags(command)

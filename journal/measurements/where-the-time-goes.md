@@ -23,7 +23,7 @@ Commit 471aaa55, three runs. Each run compared every line, and found no violatio
 | Load, as CPU time | 293 to 327 s | 66 s | | | | |
 | Restart of the killed node | 2.1 to 2.4 s | Not counted | One node | Not measured apart | | |
 | Flush, until the backlog is 0 | 2.4 s | 0.1 s | 2.1 s, 2.3 to 2.4 s, 2.4 s | Running 11 to 14%, disk 7 to 18%, waiting 69 to 79% | Not the bucket, whose requests take 0.2 s of a node. The rest was not attributed | No tail beyond the poll's 0.2 s. The last had 1.0 to 1.7 times the median backlog, and no more CPU time |
-| **Whole job** | **65.8 to 66.1 s** | **60.2 s** | | | | |
+| **Whole job** | **65.9 to 66.1 s** | **60.2 s** | | | | |
 
 | Request | Typical (p50) | Slowest 1% (p99) | Waiting for |
 | --- | --- | --- | --- |
@@ -59,7 +59,7 @@ and the three runs of the newer commit do not show that it is gone.
 ## What follows
 
 - At this load the nodes mostly wait for requests, and there is no long tail. The wall time says little, since the clients set it.
-- The gap is the work for each line: 4.4 to 5.0 times the limit, of which 82% is computing. The limit omits the searches, and this run does not separate their share.
+- The gap is the work for each line: 4.5 to 5.0 times the limit, of which 82% is computing. The limit omits the searches, and this run does not separate their share.
 - Near saturation, searches fail first. So the next steps are less work for each line, and a bound on the cost of searches over a backlog.
 - The start and the flush wait for others, and not for hardware. They take seconds, and no client waits for them.
 

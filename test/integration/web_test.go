@@ -5,6 +5,8 @@ package integration
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"ringlog/internal/bucket"
@@ -28,8 +30,18 @@ func TestWebPage(t *testing.T) {
 		"web_stopped_bucket.test.js"),
 		"CHROMIUM_PATH="+findProgram(t, "chromium"),
 		"OTHER_HEADER_NODE_URL="+headerCluster.Nodes[1].HTTPURL, "NODE_CONTROL_URL="+serveNodeControl(t, headerCluster.Nodes[0]),
-		"BUCKET_CONTROL_URL="+serveNodeControl(t, headerCluster.Objstore),
+		"BUCKET_CONTROL_URL="+serveNodeControl(t, headerCluster.Objstore), "TLS_PROXY_URL="+serveTLSProxy(t, headerCluster.Nodes[1]),
 		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token))
+}
+
+// serveTLSProxy returns the URL, with a path prefix, of a reverse proxy of node.
+func serveTLSProxy(t *testing.T, node *localcluster.Process) string {
+	const prefix = "/logs"
+	target, err := url.Parse(node.HTTPURL)
+	require.NoError(t, err)
+	server := httptest.NewTLSServer(http.StripPrefix(prefix, httputil.NewSingleHostReverseProxy(target)))
+	t.Cleanup(server.Close)
+	return server.URL + prefix
 }
 
 // serveNodeControl returns the URL under which the browser's tests kill and restart node.

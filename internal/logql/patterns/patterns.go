@@ -47,16 +47,16 @@ const (
 )
 
 // FormatRegexp returns a regular expression that matches the lines so far. Unlike in String, a placeholder stands for one word, so
-// it matches no line with other delimiters.
+// it matches no line with other delimiters. It is also valid in JavaScript.
 func (p *Pattern) FormatRegexp() string {
 	var text strings.Builder
 	for index, word := range p.words {
 		expression := regexp.QuoteMeta(word)
 		switch isLast := index == len(p.words)-1; {
 		case isLast && p.extent == extentAnyText:
-			expression = `(?s:.+)`
+			expression = `[\s\S]+`
 		case isLast && p.extent == extentFurtherLines:
-			expression = `(?:` + wordExpression + `|(?:` + wordExpression + `)?[` + delimiterCharacters + `]*\n(?s:.*))`
+			expression = `(?:` + wordExpression + `|(?:` + wordExpression + `)?[` + delimiterCharacters + `]*\n[\s\S]*)`
 		case word == placeholder:
 			expression = wordExpression
 		}

@@ -91,7 +91,18 @@ function extendPipeline(query, text) {
 
 export const appendStage = (query, stage) => extendPipeline(query, `| ${stage}`);
 
-export const appendLineFilter = (query, operator, text) => extendPipeline(query, `${operator} ${JSON.stringify(text)}`);
+/** After a label name of drop or keep, a filter would be a matcher. Those stages do not change the line, so it precedes them. */
+export function appendLineFilter(query, operator, text) {
+  const filter = `${operator} ${JSON.stringify(text)}`;
+  const tokens = splitPipeline(query);
+  const pipeIndex = tokens.findLastIndex((token) => token.text === "|");
+  if (pipeIndex < 0 || !/^(drop|keep)$/i.test(tokens[pipeIndex + 1]?.text) || !/^\w+$/.test(tokens.at(-1).text)) {
+    return extendPipeline(query, filter);
+  }
+  const openCount = tokens.findIndex((token) => token.text !== "(");
+  const [start, end] = [tokens[openCount].start, tokens[pipeIndex - 1].end];
+  return query.slice(0, start) + appendLineFilter(query.slice(start, end), operator, text) + query.slice(end);
+}
 
 /** Returns the filter on the level that ends a log query, if there is one, and the query without it. */
 export function splitLevelFilter(query) {
@@ -118,7 +129,7 @@ export function findChangingStage(query) {
   return stagePattern.exec(`${code.join(" ")} |`)?.[1];
 }
 
-const allStreams = '{service_name=~".+"}';
+const allStreams = '{service_name!=""}';
 const escapeRegex = (text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
 
 export const findLongestText = (texts) =>
@@ -132,7 +143,7 @@ function appendTextFilter(query, text) {
 
 /** Returns a search in all streams for text as the page shows it: in any case, and with color codes between its words. */
 export function buildTextSearch(text) {
-  const word = findLongestText(text.split(/[^\p{L}\p{M}\p{N}_-]/u));
+  const word = findLongestText(text.split(/[^\p{L}\p{M}\p{N}]/u));
   if (word === text || word === "") return appendTextFilter(allStreams, text);
   // The first filter leaves few lines to decolorize.
   return appendTextFilter(appendStage(appendTextFilter(allStreams, word), "decolorize"), text);

@@ -9,14 +9,24 @@ import { removeTerminalSequences } from "./row.js";
 
 const sumNumbers = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
-/** A filter selects by text, so a pattern has one row for all its levels. */
+const listDistinct = (estimates, name) => [...new Set(estimates.map((estimate) => estimate[name]))];
+
+/** A filter selects by text. So patterns share a row if one matches the lines of the other, whatever their levels. */
 function groupByPattern(estimates) {
-  const groups = [...Map.groupBy(estimates, ({ regexp }) => regexp).values()].map((members) => ({
-    ...members[0],
-    levels: members.map(({ level }) => level),
+  const hasOverlap = (first, second) => first.matcher.test(second.pattern) || second.matcher.test(first.pattern);
+  let groups = [];
+  for (const estimate of estimates) {
+    const added = { ...estimate, matcher: new RegExp(estimate.regexp) };
+    const joined = groups.filter((members) => members.some((member) => hasOverlap(member, added)));
+    groups = [...groups.filter((members) => !joined.includes(members)), [...joined.flat(), added]];
+  }
+  const rows = groups.map((members) => ({
+    texts: listDistinct(members, "pattern"),
+    regexp: listDistinct(members, "regexp").join("|"),
+    levels: listDistinct(members, "level"),
     count: sumNumbers(members.flatMap(({ samples }) => samples.map(([, count]) => count))),
   }));
-  return groups.sort((first, second) => second.count - first.count);
+  return rows.sort((first, second) => second.count - first.count);
 }
 
 export async function fetchPatternTable({ api, query, range, navigate }) {
@@ -24,13 +34,13 @@ export async function fetchPatternTable({ api, query, range, navigate }) {
   const totalCount = sumNumbers(patterns.map(({ count }) => count));
   const createLevel = (level) =>
     createElement("div", { class: `level color-${getLevel({ detected_level: level })}` }, level);
-  const rows = patterns.map(({ pattern, regexp, levels, count }) => {
+  const rows = patterns.map(({ texts, regexp, levels, count }) => {
     const addFilter = (operator, showsPatterns) => () =>
       navigate({ query: appendLineFilter(query, operator, regexp), showsPatterns });
     return [
       createMeter(count / totalCount, formatCompactNumber(count), "debug"),
       levels.map(createLevel),
-      createElement("code", {}, removeTerminalSequences(pattern)),
+      texts.map((text) => createElement("div", {}, createElement("code", {}, removeTerminalSequences(text)))),
       createElement(
         "span",
         { class: "actions" },

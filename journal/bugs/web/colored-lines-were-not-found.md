@@ -7,3 +7,11 @@
 **Fix.** Fields, and searches for several words, use `decolorize`. A first filter on the longest word keeps that from running on every line.
 
 **Test.** "pasted text finds its line in any case, with braces and across color codes", in `web_selection.test.js`.
+
+## Two remainders
+
+**Found by** an independent tester (a model), on clients, after the fix above. A search for `req-77` missed a line with a color code beside the hyphen, since the first filter
+took `-` and `_` for letters. It also missed every stream whose `service_name` has a line break, which `=~".+"` does not match. The text is now split at those characters too, and the
+selector is `!=""`, as in the example of `ringlog export`. A color code between two letters still hides the word.
+
+**Test.** "a text search finds an ID with a color code, in a service whose name has a line break", which failed without the fix.

@@ -7,3 +7,14 @@
 **Fix.** `/patterns` returns a `regexp` with one word for each placeholder, and the page filters by that. Only the server knows whether the last placeholder stands for a long rest. A pattern has one row, which names all its levels.
 
 **Test.** "Exclude and Show affect only the lines of their row", in `web_selection.test.js`.
+
+## Two remainders
+
+**Found by** an independent tester (a model), on clients, after the fix above.
+
+- Excluding `payment status=<_>` also hid the row `payment status=ERROR`. Each level has its own patterns, but a line filter has no level, and a placeholder matches any word.
+  Patterns now share a row, with all their texts and levels, if the expression of one matches the text of the other. Two patterns that only overlap in part, such as
+  `a <_> c` and `a b <_>` of different levels, still have a row each.
+- After `| drop pod` or `| keep app`, the appended `!~` became a matcher of that stage, and excluded nothing. The filter now precedes such a stage.
+
+**Tests.** "a pattern shares its row with the patterns whose lines it matches" and "Exclude filters lines after drop and keep". Both failed without the fix.

@@ -33,7 +33,7 @@ export async function openPage(
   parameters,
   { url = HEADER_NODE_URL, timezoneId = "Asia/Kolkata", prepare } = {},
 ) {
-  const page = await browser.newPage({ timezoneId });
+  const page = await browser.newPage({ timezoneId, ignoreHTTPSErrors: true });
   page.setDefaultTimeout(timeout);
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.stack));

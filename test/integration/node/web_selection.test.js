@@ -5,7 +5,7 @@ import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import { baseRange, baseTime, enterText, openPage, pushStream, waitForTexts } from "./web_driver.js";
 
-const { TOKEN_NODE_URL, TOKEN } = process.env;
+const { TLS_PROXY_URL, TOKEN_NODE_URL, TOKEN } = process.env;
 const query = '{app="a"}';
 const rowSelector = "summary .line";
 
@@ -43,6 +43,46 @@ test("Exclude and Show affect only the lines of their row", async (context) => {
   await waitForTexts(page, "#chart > .legend li", ["error1", "unknown1"]);
   await findRow("<_>").getByRole("button", { name: "Show" }).click();
   await waitForTexts(page, rowSelector, ["4bf92f35"]);
+});
+
+test("a pattern shares its row with the patterns whose lines it matches", async (context) => {
+  const tenant = "overlapping-patterns";
+  const payments = createLines(20, (index) => `payment status=${200 + index}`);
+  await pushLines(tenant, [...payments, "payment status=ERROR", "other"]);
+  const page = await openPage(context, { tenant, query, patterns: 1 });
+  await waitForTexts(page, "#patterns td:first-child", ["21", "1"]);
+  const row = page.getByRole("row", { name: "payment" });
+  assert.deepEqual(await row.locator("code").allTextContents(), ["payment status=<_>", "payment status=ERROR"]);
+  assert.deepEqual(await row.locator(".level").allTextContents(), ["unknown", "error"]);
+  await row.getByRole("button", { name: "Exclude" }).click();
+  await waitForTexts(page, "#patterns code", ["other"]);
+});
+
+test("Exclude filters lines after drop and keep", async (context) => {
+  const tenant = "dropped-labels";
+  await pushLines(tenant, ["order 1", "order 2", "other"], { pod: "a" });
+  for (const stages of ["drop pod", "keep app", "json | DROP __error__ | drop pod, __error_details__"]) {
+    const page = await openPage(context, { tenant, query: `${query} | ${stages}`, patterns: 1 });
+    await page.getByRole("row", { name: "order" }).getByRole("button", { name: "Exclude" }).click();
+    await waitForTexts(page, "#patterns code", ["other"]);
+  }
+});
+
+test("a text search finds an ID with a color code, in a service whose name has a line break", async (context) => {
+  await pushLines("split-id", ["\x1b[31mreq\x1b[0m-\x1b[1m77\x1b[0m done"], { service_name: "a\n" });
+  const page = await openPage(context, { tenant: "split-id" });
+  await enterQuery(page, "req-77");
+  await waitForTexts(page, rowSelector, ["req-77 done"]);
+});
+
+test("the page searches and tails through a TLS proxy with a path prefix", async (context) => {
+  await pushLines("proxied", ["stored"]);
+  const page = await openPage(context, { tenant: "proxied", query }, { url: TLS_PROXY_URL });
+  await waitForTexts(page, rowSelector, ["stored"]);
+  await page.locator("#live").click();
+  await page.locator("#live.connected").waitFor();
+  await pushStream({ tenant: "proxied" }, { app: "a" }, [[(Date.now() - baseTime) * 1e6, "tailed"]]);
+  await page.getByText("tailed", { exact: true }).waitFor();
 });
 
 test("a link opens its line after the token is entered", async (context) => {
