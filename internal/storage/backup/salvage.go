@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/layout"
@@ -79,7 +80,8 @@ func salvageCatalog(ctx context.Context, storage *compactor.Compactor, reporter 
 		reporter.Printf("The copy had no manifest of tenant %q, or an outdated one, so its unlisted objects were added.", rebuilt)
 	}
 	for _, damage := range report.Damage {
-		reporter.Printf("Warning: %v. Its tenant's queries fail until you start the nodes, and repair what 'ringlog admin verify' names.", damage)
+		reporter.Printf("Warning: the manifest of tenant %q may lack newer objects, so its queries fail until you start the nodes, and run "+
+			"'ringlog admin rebuild %s'. The cause: %v.", damage.Tenant, catalog.ManifestKey(damage.Tenant), damage.Err)
 	}
 	for _, key := range report.MissingKeys {
 		reporter.Printf("Object %s is missing, as after a backup that ended early. Queries that need it fail until you copy it "+

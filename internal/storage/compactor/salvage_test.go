@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"ringlog/internal/catalog"
@@ -34,7 +35,7 @@ func TestCorruptManifestOfACopyIsNamed(t *testing.T) {
 		if err != nil || len(report.Damage) != 1 {
 			t.Fatalf("CompleteCopy returned %+v and %v, expected one damaged tenant", report, err)
 		}
-		requireErrorNaming(t, report.Damage[0], catalog.ManifestKey(damagedTenant))
+		requireErrorNaming(t, report.Damage[0].Err, catalog.ManifestKey(damagedTenant))
 	})
 }
 
@@ -83,4 +84,36 @@ func TestOutdatedLedgerOfACopyWithoutLevel0ObjectsIsRepaired(t *testing.T) {
 		_, err = f.newCompactor().store.ReadLedger(t.Context(), partition)
 		requireNoError(t, err)
 	})
+}
+
+// The copy has the root of the first publication, and lacks its pages until after the salvage.
+func TestCopyWithAMissingPageNeedsARebuildAndKeepsTheNewerObjects(t *testing.T) {
+	key := catalog.ManifestKey(damagedTenant)
+	for _, outdatedKeys := range [][]string{{key}, {key, "versions/" + key}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.publishRecords(f.newRecord(push{damagedTenant, 5, 100, 60 * day}))
+			pageKeys := slices.DeleteFunc(f.listKeys("tenants/"), func(key string) bool { return !strings.HasSuffix(key, ".page") })
+			outdated := map[string][]byte{}
+			for _, key := range slices.Concat(outdatedKeys, pageKeys) {
+				outdated[key] = f.readObject(key)
+			}
+			restoreObjects := func(keys []string) {
+				for _, key := range keys {
+					requireNoError(t, f.bucket.Put(t.Context(), key, outdated[key]))
+				}
+			}
+			requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
+			requireNoError(t, f.flusher.DeletePublishedLevel0(t.Context(), 0))
+			restoreObjects(outdatedKeys)
+			requireNoError(t, f.bucket.Delete(t.Context(), pageKeys[0]))
+			if report := f.completeCopyAndPublish(); len(report.Damage) != 1 || len(report.RebuiltTenants) > 0 {
+				t.Errorf("the report is %+v, expected one damaged tenant and no rebuilt one", report)
+			}
+			restoreObjects(pageKeys)
+			_, err := f.newCompactor().store.ReadManifest(t.Context(), damagedTenant)
+			requireErrorNaming(t, err, key)
+			requireNoError(t, f.flusher.Rebuild(t.Context(), key))
+			f.requireEntries(1)
+		})
+	}
 }

@@ -17,8 +17,8 @@ import (
 type CopyReport struct {
 	// RebuiltTenants had no manifest, or one that was older than its marker.
 	RebuiltTenants []string
-	// Damage holds an error for each tenant whose manifest stays damaged or missing.
-	Damage []error
+	// Damage holds the tenants whose queries fail until a rebuild of their manifests.
+	Damage []TenantDamage
 	// MissingKeys names the data objects that a manifest lists, and that the copy lacks.
 	MissingKeys []string
 	// CorruptKeys names the corrupt level-0 objects, and the corrupt data objects that no manifest lists.
@@ -26,6 +26,12 @@ type CopyReport struct {
 	// UnresolvedKeys names those of CorruptKeys whose lines queries may need, although no tenant's queries can be made to fail
 	// for them: the data objects, and the level-0 objects without any intact footer. No node may use the bucket while it has one.
 	UnresolvedKeys []string
+}
+
+// TenantDamage is the error that has prevented the adoption of the unlisted objects of Tenant.
+type TenantDamage struct {
+	Tenant string
+	Err    error
 }
 
 // CompleteCopy makes the catalog in a copy without an inventory consistent, before any node uses it. If the data was
@@ -85,7 +91,9 @@ func (r *Repairer) completeManifests(ctx context.Context, tenants []string) (tot
 		_, lacksDocuments := slices.BinarySearch(withoutDocuments, tenants[index])
 		err := r.completeManifest(ctx, tenants[index], lacksDocuments, &reports[index])
 		if catalog.IsDamage(err) || errors.Is(err, block.ErrCorrupt) {
-			reports[index].Damage, err = []error{err}, nil // It fails only the queries of its tenant.
+			// The manifest may lack newer objects, and a repair of the damage alone would not adopt them.
+			reports[index] = CopyReport{Damage: []TenantDamage{{tenants[index], err}}}
+			return r.store.RequireRebuild(ctx, tenants[index])
 		}
 		return err
 	})
@@ -123,12 +131,9 @@ func (r *Repairer) adoptTenantObjects(ctx context.Context, tenant string) (missi
 		return nil, nil, err
 	}
 	missing, err := manifest.ListMissingObjects(ctx)
-	if len(missing) > 0 || catalog.IsDamage(err) {
+	if len(missing) > 0 {
 		// A source that the root names may be the only stored object with its entries.
-		var clearError error
-		if manifest, clearError = manifest.ClearSources(ctx); clearError != nil {
-			return nil, nil, clearError
-		}
+		manifest, err = manifest.ClearSources(ctx)
 	}
 	if err != nil {
 		return nil, nil, err
