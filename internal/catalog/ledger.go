@@ -18,11 +18,11 @@ func (s *Store) ReadLedger(ctx context.Context, partition model.PartitionID) (mo
 	return ledger.Value, nil
 }
 
-// FindMissingPublications returns the IDs in published that the partition's ledger lacks. A ledger that exists and is empty
-// was rebuilt after its loss, so it shows nothing about them, and the result is empty.
+// FindMissingPublications returns the IDs in published that the partition's ledger lacks. An empty ledger with a replacement
+// version was rebuilt after its loss, so it shows nothing about them, and the result is empty. CreateMissingLedgers writes version 1.
 func (s *Store) FindMissingPublications(ctx context.Context, partition model.PartitionID, published model.IDSet) (model.IDSet, error) {
 	ledger, _, err := s.getLedgerDocument(partition).ReadVerified(ctx, ledgerSnapshot{})
-	if err != nil || ledger.Exists() && len(ledger.Value) == 0 {
+	if err != nil || ledger.Version > 1 && len(ledger.Value) == 0 {
 		return nil, err
 	}
 	return published.Subtract(ledger.Value), nil
