@@ -25,6 +25,8 @@ type change struct {
 	Tokens        []storedToken `json:"tokens,omitempty"`
 	// BaseVersion is explained in change_order.go. New tokens ignore it, since only a client that still waits gets their credentials.
 	BaseVersion uint64 `json:"base_version"`
+	// forwardingDuration is the time that a failed forwarding has taken. It counts toward expiryCheckTimeout.
+	forwardingDuration time.Duration
 }
 
 func (c *change) setsRetention() bool {

@@ -96,7 +96,11 @@ func (q *changeQueue) commitGroup() error {
 	}
 	// The changes that arrive while the update reads the bucket join too. Later ones would restart a lengthening.
 	completeGroup := sync.OnceFunc(func() { q.takeWaitingChanges(&group) })
-	err := q.registry.update(group.ctx, func(t *transaction) error {
+	forwardingDuration := baseForwardingTimeout
+	for _, member := range group.members {
+		forwardingDuration = min(forwardingDuration, member.forwardingDuration)
+	}
+	err := q.registry.update(context.WithValue(group.ctx, forwardingDurationKey{}, forwardingDuration), func(t *transaction) error {
 		completeGroup()
 		for _, member := range group.members {
 			if member.refusal = context.Cause(member.ctx); member.refusal == nil {

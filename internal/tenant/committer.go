@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 // All changes replace one root, so concurrent writers only make each other retry. A Committer therefore forwards new tokens and
@@ -22,6 +23,9 @@ const (
 // tokenConfirmationTimeout bounds the delay of a new token while a partition has no quorum.
 const tokenConfirmationTimeout = 3 * time.Second
 
+// retentionForwardingFeature keeps a longer retention from a node of an earlier release, which would commit it without checkExpiries.
+var retentionForwardingFeature = version.Feature{Name: "forwarding a change of a retention", Version: 2}
+
 // ErrNotForwarded is the result of CommitterConfig.Forward if this node should commit the change itself.
 var ErrNotForwarded = errors.New("the change was not sent to another node")
 
@@ -33,6 +37,8 @@ type CommitterConfig struct {
 	ConfirmChanges func(ctx context.Context) error
 	// Forward calls HandleForwardedChange on another node.
 	Forward func(ctx context.Context, request []byte) (response []byte, err error)
+	// Versions decides whether Forward may get a change of a retention.
+	Versions *version.Gate
 }
 
 // Committer creates tenants and tokens at a high rate. It is safe for concurrent use.
@@ -82,20 +88,29 @@ func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConf
 	return prepared, prepared.findTenantsWithoutData(ctx, c.config.Registry.content.Load(), c.config.HasData)
 }
 
-func (c *Committer) submitChange(ctx context.Context, submitted *change) error {
-	request, err := json.Marshal(submitted)
-	if err != nil {
-		return err
+func (c *Committer) forwardChange(ctx context.Context, forwarded *change) (response []byte, _ error) {
+	if forwarded.setsRetention() && !c.config.Versions.IsActive(retentionForwardingFeature) {
+		return nil, ErrNotForwarded
 	}
-	itemCount := len(submitted.Overrides) + len(submitted.Tokens)
-	callCtx, cancel := context.WithTimeout(ctx, baseForwardingTimeout+time.Duration(itemCount)*forwardingTimeoutPerItem)
+	request, err := json.Marshal(forwarded)
+	if err != nil {
+		return nil, err
+	}
+	itemCount := len(forwarded.Overrides) + len(forwarded.Tokens)
+	ctx, cancel := context.WithTimeout(ctx, baseForwardingTimeout+time.Duration(itemCount)*forwardingTimeoutPerItem)
 	defer cancel()
-	switch response, err := c.config.Forward(callCtx, request); {
+	return c.config.Forward(ctx, request)
+}
+
+func (c *Committer) submitChange(ctx context.Context, submitted *change) error {
+	startTime := time.Now()
+	switch response, err := c.forwardChange(ctx, submitted); {
 	case err == nil && len(response) > 0:
 		return status.Errorf(status.Unavailable, "%s", response)
 	case err == nil || status.GetCode(err) == status.Conflict || status.GetCode(err) == status.PreconditionFailed:
 		return err
 	}
+	submitted.forwardingDuration = min(time.Since(startTime), baseForwardingTimeout)
 	if err := c.commitChange(ctx, submitted); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 const day = Duration(24 * time.Hour)
@@ -21,11 +22,17 @@ const day = Duration(24 * time.Hour)
 func newTestCommitter(t *testing.T, objects bucket.Bucket) (*Committer, *Store) {
 	store := newTestStore(t, objects, "")
 	requireNoError(t, store.Start(t.Context(), AuthToken))
-	return NewCommitter(CommitterConfig{
-		Registry: store.Registry, HasData: new(fakeCluster).HasData,
+	return NewCommitter(newTestCommitterConfig(store.Registry)), store
+}
+
+func newTestCommitterConfig(registry *Registry) CommitterConfig {
+	versions := version.NewGate(version.Supported)
+	versions.RaiseVersion(version.Supported.Max)
+	return CommitterConfig{
+		Registry: registry, Versions: versions, HasData: new(fakeCluster).HasData,
 		ConfirmChanges: func(context.Context) error { return nil },
 		Forward:        func(context.Context, []byte) ([]byte, error) { return nil, ErrNotForwarded },
-	}), store
+	}
 }
 
 func newSlowBucket() *buckettest.Memory {
@@ -167,5 +174,35 @@ func TestCanceledChangeFailsNoOtherOfItsGroup(t *testing.T) {
 			cancel()
 			time.Sleep(time.Minute)
 		}
+	})
+}
+
+func TestRetentionIsNotForwardedBeforeTheUpgradeIsFinalized(t *testing.T) {
+	committer, store := newTestCommitter(t, buckettest.NewMemory())
+	committer.config.Versions = version.NewGate(version.Supported)
+	forwardedCount := 0
+	committer.config.Forward = func(context.Context, []byte) ([]byte, error) {
+		forwardedCount++
+		return nil, nil
+	}
+	requireNoError(t, committer.MergeOverrides(t.Context(), Sections{"acme": {Retention: 90 * day}}, false))
+	checkEqual(t, 90*day, store.GetOverrides("acme").Retention)
+	requireNoError(t, committer.MergeOverrides(t.Context(), Sections{"acme": {MaxLineBytes: 7}}, false))
+	checkEqual(t, 1, forwardedCount)
+}
+
+func TestFailedForwardingCountsTowardTheTimeoutOfTheExpiryCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newExpiryStore(t)
+		s.StoredEntries.Publish = func(context.Context) error { return errors.New("injected fault") }
+		s.recordExpiry(newExpiryDeletion(100, 1000))
+		config := newTestCommitterConfig(s.Registry)
+		config.Forward = func(ctx context.Context, _ []byte) ([]byte, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		startTime := time.Now()
+		requireNoError(t, NewCommitter(config).MergeOverrides(t.Context(), Sections{"acme": {Retention: day}}, false))
+		checkEqual(t, expiryCheckTimeout, time.Since(startTime).Round(time.Second))
 	})
 }

@@ -25,6 +25,9 @@ const (
 	minPublicationDelay, maxPublicationDelay = 100 * time.Millisecond, 2 * time.Second
 )
 
+// forwardingDurationKey is the context key of change.forwardingDuration.
+type forwardingDurationKey struct{}
+
 // ErrNotStarted is the result of StoredEntries.Publish during Store.Start.
 var ErrNotStarted = errors.New("the node has not started")
 
@@ -64,7 +67,8 @@ func (r *Registry) checkExpiries(ctx context.Context, expiries map[string][]mode
 	if len(byTenant) == 0 || r.StoredEntries.Publish == nil {
 		return nil, nil
 	}
-	checkCtx, cancel := context.WithTimeout(ctx, expiryCheckTimeout)
+	forwardingDuration, _ := ctx.Value(forwardingDurationKey{}).(time.Duration)
+	checkCtx, cancel := context.WithTimeout(ctx, expiryCheckTimeout-forwardingDuration)
 	defer cancel()
 	publicationErr := r.retryPublication(checkCtx)
 	if errors.Is(publicationErr, ErrNotStarted) {
