@@ -36,8 +36,8 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 	isSalvage := flags.Bool("salvage", false, "restore a copy without an inventory in place")
 	isConfirmed := flags.Bool("confirm", false, "with --salvage: accept that the completeness of the copy is unknown")
 	isForced := flags.Bool("force", false, "with --salvage: accept a bucket that is in use, or not provably a copy; "+
-		"the unflushed lines of its nodes are lost. With --deletions-from: accept a source that is not provably a move or restore "+
-		"of the backup's cluster")
+		"the unflushed lines of its nodes are lost. With --deletions-from: accept a source that does not provably continue "+
+		"the backup's cluster, or that has moved")
 	for _, name := range []string{"from", "backup", "allow-damage", "deletions-from"} {
 		command.MarkFlagsMutuallyExclusive("salvage", name)
 	}

@@ -86,6 +86,22 @@ func (s *LaterSettings) wasCanceled(tenant string, request DeleteRequest) bool {
 		s.later.checkUnchangedSince(s.backup.root.Version, tenant, cancellationSetting) != nil
 }
 
+// CheckCancellations returns an error if wasCanceled holds for a request without a record of its own cancellation. Settings that
+// descend from a copy that precedes the backup have never had the later requests, and their versions count other changes.
+func (s *LaterSettings) CheckCancellations() error {
+	for tenant, lifecycle := range s.backup.selectLifecycles(func(request DeleteRequest) bool { return !request.IsIrrevocable }) {
+		isRecorded := func(name string) bool {
+			return s.later.pages[getPageIndex(tenant)].Changes.Versions[tenant+"/"+name] > s.backup.root.Version
+		}
+		for _, request := range lifecycle.DeleteRequests {
+			if s.wasCanceled(tenant, request) && !slices.ContainsFunc(request.listCanceledSettings(), isRecorded) {
+				return fmt.Errorf("it lacks delete request %s of tenant %q, and has no record of its cancellation", request.ID, tenant)
+			}
+		}
+	}
+	return nil
+}
+
 // MayLackRequest reports whether tenant, unless it is deleted anyway, may have made a delete request after the backup that the later
 // settings have forgotten. age is the time between both.
 func (s *LaterSettings) MayLackRequest(tenant string, age time.Duration) bool {

@@ -25,13 +25,17 @@ type laterDeletions struct {
 }
 
 // readLaterDeletions reads the deletions of the newest backup in source or, without one, those of the cluster whose bucket that is.
-// It refuses a source that does not continue restored. With isDescendant, that needs no proof.
-func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inventoryReader, isDescendant bool) (*laterDeletions, error) {
+// It refuses a source that does not continue restored. With isTrusted, that needs no proof.
+func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inventoryReader, isTrusted bool) (*laterDeletions, error) {
 	cluster, err := identity.ReadStatus(ctx, source)
 	if err != nil && !catalog.IsDamage(err) {
 		return nil, err
 	}
-	sourceTime := time.Now()
+	if cluster.MoveTarget != "" && !isTrusted {
+		return nil, fmt.Errorf("cluster %s has moved to %q, so this bucket lacks its later deletions; name that bucket or its backups, "+
+			"or pass --force if neither remains", cluster.ID, cluster.MoveTarget)
+	}
+	sourceTime, isDescendant := time.Now(), isTrusted
 	if inventory, err := readInventory(ctx, source, Newest); err == nil {
 		source, cluster.ID, sourceTime = inventoryReader{source, inventory}, inventory.ClusterID, inventory.StartTime
 		isDescendant = isDescendant || hasSharedObject(restored.inventory, inventory)
@@ -56,6 +60,11 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 	isDescendant = isDescendant || strings.Contains(cluster.RestoreSource, " of cluster "+clusterID+" ")
 	if deletions.settings, err = tenant.NewLaterSettings(earlier, later, cluster.ID == clusterID, isDescendant); err != nil {
 		return nil, err
+	}
+	if cluster.ID != clusterID && !isTrusted {
+		if err := deletions.settings.CheckCancellations(); err != nil {
+			return nil, fmt.Errorf("%w, as after the restore of an earlier backup; only if the request was canceled, pass --force", err)
+		}
 	}
 	for _, entry := range restored.inventory.Objects {
 		id, isTenantKey := catalog.ParseKeyTenant(entry.Key)

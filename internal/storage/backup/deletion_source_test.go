@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
+	"ringlog/internal/model"
+	"ringlog/internal/tenant"
+)
+
+func TestDeletionSourceMustRecordEachCancellation(t *testing.T) {
+	t.Parallel()
+	cluster, backups, ctx := startCluster(t), startBucket(t), t.Context()
+	addRequest := func(objects bucket.Bucket, query string) string {
+		store, err := tenant.NewStore(tenant.Config{Bucket: objects})
+		requireErrorIs(t, err, nil)
+		id, err := store.AddDeleteRequest(ctx, "acme", model.Deletion{Query: query, TimeRange: model.TimeRange{Max: 1}}, time.Now())
+		requireErrorIs(t, err, nil)
+		return id
+	}
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	requestID := addRequest(cluster, `{app="a"}`)
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	inventory, err := readInventory(ctx, backups, 2)
+	requireErrorIs(t, err, nil)
+	checkSource := func(source bucket.Bucket, isTrusted bool) error {
+		_, err := readLaterDeletions(ctx, source, inventoryReader{backups, inventory}, isTrusted)
+		return err
+	}
+
+	branch, descendant := backups.openPath("logs/branch"), backups.openPath("logs/descendant")
+	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1}), nil)
+	requireErrorIs(t, tenant.NewRegistry(branch).CancelDeleteRequest(ctx, "acme", addRequest(branch, `{app="b"}`), time.Now(), false), nil)
+	requireErrorContains(t, checkSource(branch, false), requestID)
+	requireErrorIs(t, checkSource(branch, true), nil)
+
+	requireErrorIs(t, backups.restoreBackup(descendant, RestoreOptions{BackupNumber: 2}), nil)
+	requireErrorIs(t, tenant.NewRegistry(descendant).CancelDeleteRequest(ctx, "acme", requestID, time.Now(), false), nil)
+	requireErrorIs(t, checkSource(descendant, false), nil)
+}
+
+func TestFormerBucketOfAMoveIsNoDeletionSource(t *testing.T) {
+	t.Parallel()
+	cluster, backups, ctx := startCluster(t), startBucket(t), t.Context()
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	stored, err := identity.ReadStatus(ctx, cluster)
+	requireErrorIs(t, err, nil)
+	requireErrorIs(t, identity.MarkMoved(ctx, cluster, stored.Binding, bucket.Location{Path: "moved"}), nil)
+	target, options := backups.openPath("logs/restored"), RestoreOptions{DeletionSource: cluster}
+	requireErrorContains(t, backups.restoreBackup(target, options), "has moved to")
+	options.IsDeletionSourceTrusted = true
+	requireErrorIs(t, backups.restoreBackup(target, options), nil)
+}
