@@ -92,7 +92,7 @@ func (b *servedBucket) interruptAtEachWrite(command func() error) {
 		if b.remainingWrites.Store(math.MaxInt64); err == nil {
 			return
 		}
-		if count := len(readObjects(b.t, b)); count > objectCount {
+		if count := b.countDistinctObjects(); count > objectCount {
 			writeCount, objectCount = 0, count
 		}
 		if objectCount > 0 {
@@ -100,6 +100,18 @@ func (b *servedBucket) interruptAtEachWrite(command func() error) {
 		}
 	}
 	b.t.Fatalf("the repetitions make no progress; without a fault, the command returns %v", command())
+}
+
+// countDistinctObjects counts the attempts to write one version of a settings page once. Each has a random suffix.
+func (b *servedBucket) countDistinctObjects() int {
+	names := map[string]bool{}
+	for key := range readObjects(b.t, b) {
+		if strings.HasPrefix(key, "settings/page-") {
+			key = key[:strings.LastIndex(key, "-")]
+		}
+		names[key] = true
+	}
+	return len(names)
 }
 
 // servedCluster is the bucket of a cluster with some entries and a token.
