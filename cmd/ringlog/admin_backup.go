@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/admin"
 	"ringlog/internal/bucket"
 	"ringlog/internal/storage/backup"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/wait"
 )
 
@@ -164,7 +165,7 @@ func (f *adminFlags) publishLines(ctx context.Context, client *admin.Client, sou
 		return client.PublishCluster(ctx, clusterID)
 	}
 	stoppedErr := backup.PublishStopped(ctx, source)
-	if stoppedErr == nil {
+	if stoppedErr == nil || errors.Is(stoppedErr, compactor.ErrSectionsDeferred) {
 		return nil
 	}
 	if err := client.PublishCluster(ctx, clusterID); err != nil {
@@ -197,8 +198,12 @@ func printBackups(output io.Writer, summaries []backup.Summary) {
 	defer table.Flush()
 	fmt.Fprintln(table, "BACKUP\tSTARTED\tTENANTS\tOBJECTS\tSIZE")
 	for _, summary := range summaries {
+		size := humanize.IBytes(uint64(summary.Bytes))
+		if summary.OmittedRootCount > 0 {
+			size += " (incomplete)"
+		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%s\n", summary.Number, summary.StartTime.Format(time.RFC3339), summary.TenantCount,
-			summary.ObjectCount, humanize.IBytes(uint64(summary.Bytes)))
+			summary.ObjectCount, size)
 	}
 }
 
@@ -227,6 +232,7 @@ func newBackupPruneCommand(f *adminFlags) *cobra.Command {
 		Use:   "prune --from URL --keep COUNT [--confirm]",
 		Short: "Delete all but the newest backups",
 		Long: "Delete all but the newest backups, and the objects that only the deleted ones or failed runs have stored.\n" +
+			"It also keeps the last backup with a tenant that the newest one omits.\n" +
 			"It is safe to interrupt, and to run beside a backup. Without --confirm, it states what it would delete.",
 		Example: "  ringlog admin backup prune --from \"$BACKUPS\" --keep 7 --confirm",
 		Args:    cobra.NoArgs,

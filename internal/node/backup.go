@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"ringlog/internal/admin"
@@ -10,6 +11,7 @@ import (
 	"ringlog/internal/module"
 	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/transport"
 )
 
@@ -29,7 +31,8 @@ func (s *services) serveClusterPublish(writer http.ResponseWriter, request *http
 	if expected := request.URL.Query().Get("cluster_id"); expected != "" && expected != s.cluster.ID {
 		return status.Errorf(status.Conflict, "this node belongs to cluster %s, not to %.128q", s.cluster.ID, expected)
 	}
-	if err := s.PublishCluster(request.Context()); err != nil {
+	// The copy finds each tenant with a deferred section, and reports it.
+	if err := s.PublishCluster(request.Context()); err != nil && !errors.Is(err, compactor.ErrSectionsDeferred) {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

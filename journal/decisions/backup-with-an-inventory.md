@@ -42,5 +42,5 @@ during the second backup. Each of backup, prune, restore and move was killed aft
 
 ## Costs
 
-One damaged tenant fails the backup of all, until an operator repairs it. A restored or moved cluster has a new ID, and so needs a full backup
+A damaged tenant makes the backup [incomplete](../bugs/backup/damaged-tenant-failed-the-backup-of-all.md). A restored or moved cluster has a new ID, and so needs a full backup
 to a new prefix: otherwise a drill could push the production backups out of a prune's count. Summaries are copied without being decoded.

@@ -43,8 +43,10 @@ type copier struct {
 	destination destination
 	// skipsDocuments limits the copy to the data objects.
 	skipsDocuments bool
-	limiter        transferLimiter
-	decoders       *semaphore.Weighted
+	// omitRoot, unless it is nil, is called concurrently for each root with isTenantDamage, which then does not fail the copy.
+	omitRoot func(rootKey string, cause error)
+	limiter  transferLimiter
+	decoders *semaphore.Weighted
 }
 
 func newCopier(source bucket.Bucket, target destination) *copier {
@@ -66,9 +68,15 @@ func (c *copier) copyAreas(ctx context.Context) (entries []Entry, _ error) {
 		}
 		entriesByRoot := make([][]Entry, len(rootKeys))
 		err = runInParallel(ctx, len(rootKeys), func(ctx context.Context, index int) (err error) {
-			if entriesByRoot[index], err = c.copyRoot(ctx, area, rootKeys[index]); err != nil {
-				return fmt.Errorf("copy %s: %w", describeRoot(rootKeys[index]), err)
+			if entriesByRoot[index], err = c.copyRoot(ctx, area, rootKeys[index]); err == nil {
+				return nil
 			}
+			err = fmt.Errorf("copy %s: %w", describeRoot(rootKeys[index]), err)
+			if c.omitRoot == nil || ctx.Err() != nil || !isTenantDamage(rootKeys[index], err) {
+				return err
+			}
+			c.omitRoot(rootKeys[index], err)
+			entriesByRoot[index] = slices.DeleteFunc(entriesByRoot[index], func(entry Entry) bool { return !isDataKey(entry.Key) })
 			return nil
 		})
 		if err != nil {
@@ -116,7 +124,10 @@ func (c *copier) copySnapshot(ctx context.Context, current snapshot) ([]Entry, e
 		}
 		return err
 	})
-	if err = errors.Join(err, unreadable.Err()); err != nil || c.skipsDocuments {
+	if err != nil {
+		return nil, err
+	}
+	if err = unreadable.Err(); err != nil || c.skipsDocuments {
 		return entries, err
 	}
 	keys := slices.Sorted(maps.Keys(current.documents))
@@ -142,7 +153,10 @@ func (c *copier) copyDataObject(ctx context.Context, object catalog.Object) (Ent
 		}
 		return err
 	})
-	return entry, err
+	if err != nil {
+		return Entry{}, err
+	}
+	return entry, nil
 }
 
 func (c *copier) readDataObject(ctx context.Context, object catalog.Object) ([]byte, error) {

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/parallel"
 	"ringlog/internal/ring"
 	"ringlog/internal/tenant"
 )
@@ -20,7 +22,7 @@ const maxCommitAttempts = 4
 var errNumberTaken = errors.New("another backup to this destination finished first")
 
 // Create adds a backup of the cluster whose bucket is source to target. It calls publishLines once, which must return
-// nil only if the manifests have every line that was acknowledged before that call.
+// nil only if each line that was acknowledged before that call is in a manifest or a deferred section.
 func Create(ctx context.Context, source, target *bucket.Client, publishLines func(ctx context.Context, clusterID string) error,
 	reporter *Reporter,
 ) (Summary, error) {
@@ -78,7 +80,16 @@ func attemptBackup(ctx context.Context, source, target bucket.Bucket, inventory 
 	if err := initialSettings.Refresh(ctx); err != nil {
 		return inventory, err
 	}
-	if inventory.Objects, err = newCopier(source, writer).copyAreas(ctx); err != nil {
+	var damage parallel.ErrorSummary
+	var mutex sync.Mutex
+	snapshotCopier := newCopier(source, writer)
+	snapshotCopier.omitRoot = func(rootKey string, cause error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		inventory.Format, inventory.OmittedRoots = incompleteInventoryFormat, append(inventory.OmittedRoots, rootKey)
+		damage.Add(cause)
+	}
+	if inventory.Objects, err = snapshotCopier.copyAreas(ctx); err != nil {
 		return inventory, err
 	}
 	if inventory.Objects, err = omitPreviousOwnersRules(ctx, initialSettings, inventoryReader{target, inventory}); err != nil {
@@ -87,7 +98,14 @@ func attemptBackup(ctx context.Context, source, target bucket.Bucket, inventory 
 	if inventory.ClusterVersion, err = ring.ReadClusterVersion(ctx, source); err != nil {
 		return inventory, err
 	}
-	return inventory, commitInventory(ctx, target, inventory)
+	if damage.Err() != nil && inventory.ClusterVersion < incompleteBackupFeature.Version {
+		return inventory, damage.Err()
+	}
+	slices.Sort(inventory.OmittedRoots)
+	if err := commitInventory(ctx, target, inventory); err != nil || damage.Err() == nil {
+		return inventory, err
+	}
+	return inventory, fmt.Errorf("%w; it has all other tenants: %w", inventory.checkComplete(), damage.Err())
 }
 
 // commitInventory returns errNumberTaken unless inventory becomes the newest one.

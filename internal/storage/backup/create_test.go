@@ -205,6 +205,6 @@ func TestInventoryFormat(t *testing.T) {
 		inventory.Objects[0].Key = key
 		requireErrorContains(t, decodeChanged(), key)
 	}
-	inventory.Format++
+	inventory.Format = incompleteInventoryFormat + 1
 	requireErrorIs(t, decodeChanged(), envelope.ErrUnsupportedVersion)
 }

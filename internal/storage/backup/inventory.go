@@ -25,7 +25,9 @@ import (
 )
 
 const (
-	inventoryFormat = 1
+	// incompleteInventoryFormat is inventoryFormat with OmittedRoots.
+	inventoryFormat, incompleteInventoryFormat = 1, 2
+
 	inventoryPrefix = "inventories/"
 	inventorySuffix = ".json.gz"
 	objectPrefix    = "objects/"
@@ -125,6 +127,9 @@ type Inventory struct {
 	// StartTime precedes the flush, so the backup has every unexpired line that was acknowledged before it.
 	StartTime time.Time `json:"start_time"`
 	Objects   []Entry   `json:"objects"`
+	// OmittedRoots holds the keys of the manifests and rule documents that damage has kept from the backup. Objects may still have
+	// some data objects of such a manifest.
+	OmittedRoots []string `json:"omitted_roots,omitempty"`
 }
 
 // computeDigest identifies the keys and the contents of the objects.
@@ -154,7 +159,7 @@ func decodeInventory(data []byte) (inventory Inventory, _ error) {
 		data, err = io.ReadAll(reader)
 	}
 	if err == nil {
-		err = envelope.UnmarshalJSON(data, inventoryFormat, &inventory)
+		err = envelope.UnmarshalJSONRange(data, inventoryFormat, incompleteInventoryFormat, &inventory)
 	}
 	if errors.Is(err, envelope.ErrUnsupportedVersion) {
 		return Inventory{}, err
@@ -228,10 +233,12 @@ type Summary struct {
 	TenantCount int       `json:"tenant_count"`
 	ObjectCount int       `json:"object_count"`
 	Bytes       int64     `json:"bytes"`
+	// OmittedRootCount is 0 for a complete backup.
+	OmittedRootCount int `json:"omitted_root_count,omitzero"`
 }
 
 func (i Inventory) getSummary() Summary {
-	summary := Summary{Number: i.Number, ClusterID: i.ClusterID, StartTime: i.StartTime, ObjectCount: len(i.Objects)}
+	summary := Summary{Number: i.Number, ClusterID: i.ClusterID, StartTime: i.StartTime, ObjectCount: len(i.Objects), OmittedRootCount: len(i.OmittedRoots)}
 	for _, entry := range i.Objects {
 		summary.Bytes += entry.Size
 		if _, isRoot := catalog.ParseManifestKey(entry.Key); isRoot {

@@ -20,7 +20,7 @@ type PrunePlan struct {
 	store   bucket.Bucket
 }
 
-// PlanPrune returns the plan that keeps the newest keepCount backups of store. It changes nothing. It fails if one of those
+// PlanPrune returns the plan that keeps the backups of selectKeptBackups. It changes nothing. It fails if one of those
 // lacks an object, since an older backup may be the only one with its lines.
 func PlanPrune(ctx context.Context, store bucket.Bucket, keepCount int) (*PrunePlan, error) {
 	if keepCount < 1 {
@@ -33,8 +33,10 @@ func PlanPrune(ctx context.Context, store bucket.Bucket, keepCount int) (*PruneP
 	if len(numbers) == 0 {
 		return nil, errNoBackup
 	}
-	firstKept := max(0, len(numbers)-keepCount)
-	plan := &PrunePlan{store: store, DroppedNumbers: numbers[:firstKept], KeptNumbers: numbers[firstKept:]}
+	plan := &PrunePlan{store: store}
+	if plan.KeptNumbers, plan.DroppedNumbers, err = selectKeptBackups(ctx, store, numbers, keepCount); err != nil {
+		return nil, err
+	}
 	isStored, err := listStoredObjects(ctx, store)
 	if err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ type RestoreOptions struct {
 	// BackupNumber may be Newest, which continues an unfinished restore of an older backup.
 	BackupNumber uint64
 	// AllowsDamage omits missing and corrupt data objects. Their manifests still list them, so the queries that need one fail.
+	// It also accepts an Inventory with OmittedRoots.
 	AllowsDamage bool
 	// DeletionSource, unless it is nil, is a cluster's bucket or a destination of backups whose deletions the result also has.
 	DeletionSource bucket.Bucket
@@ -49,6 +50,9 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 	inventory, err := readInventory(ctx, source, options.BackupNumber)
 	if err != nil {
 		return Summary{}, "", err
+	}
+	if err := inventory.checkComplete(); err != nil && !options.AllowsDamage {
+		return Summary{}, "", addDamageAdvice(err)
 	}
 	var later *laterDeletions
 	if options.DeletionSource != nil {
@@ -90,6 +94,9 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 		copied, err := copyEntries(ctx, source, store, inventory.Objects, options.AllowsDamage, reporter)
 		if err == nil {
 			err = finishTarget(ctx, store, clusterID, inventory.ClusterVersion, copied, reporter)
+		}
+		if err == nil {
+			err = failOmittedRoots(ctx, store, inventory, reporter)
 		}
 		if err == nil {
 			err = restoreDeletions(ctx, store, later, reporter)

@@ -87,7 +87,7 @@ func Verify(ctx context.Context, store bucket.Bucket, number uint64, reporter *R
 		err = fmt.Errorf("backup %d has %d missing or corrupt objects; delete the corrupt ones, and the next backup copies "+
 			"again what the cluster still has", inventory.Number, count)
 	}
-	return inventory.getSummary(), err
+	return inventory.getSummary(), errors.Join(err, inventory.checkComplete())
 }
 
 // isDamage reports whether err, from readStoredObject, shows a missing or corrupt object.

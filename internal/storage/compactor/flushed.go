@@ -3,10 +3,16 @@ package compactor
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"ringlog/internal/block"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 )
+
+// ErrSectionsDeferred means that PublishFlushed has published everything but deferred sections. The manifest of each tenant with one
+// is unreadable, or fails CheckCompleteness.
+var ErrSectionsDeferred = errors.New("the lines of a damaged tenant are not published")
 
 // PublishFlushed publishes every level-0 object and deferred section that was stored before the call, without compacting any
 // tenant. notices holds the objects that replicas have flushed, so that it can fail for one that is missing.
@@ -20,8 +26,9 @@ func (c *Compactor) PublishFlushed(ctx context.Context, notices catalog.Level0Se
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, publishErr != nil)
 	}
-	if err := errors.Join(publishErr, c.PublishDeferred(ctx), err); err != nil {
-		return err
+	deferredErr := c.PublishDeferred(ctx)
+	if publishErr != nil || err != nil {
+		return errors.Join(publishErr, deferredErr, err)
 	}
 	for _, expected := range []catalog.Level0Set{notices, missing} {
 		unpublished, err := c.store.SelectUnpublished(ctx, expected)
@@ -32,5 +39,8 @@ func (c *Compactor) PublishFlushed(ctx context.Context, notices catalog.Level0Se
 			return document.NewDamageError(key, "is missing, but a replica has flushed it")
 		}
 	}
-	return nil
+	if catalog.IsDamage(deferredErr) || errors.Is(deferredErr, block.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrSectionsDeferred, deferredErr)
+	}
+	return deferredErr
 }

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/ruler"
+	"ringlog/internal/version"
+)
+
+// One tenant's damage must not cost the others their backup. The inventory then omits the tenant's manifest or rules, and names that
+// root in OmittedRoots. Every command fails for such a backup unless it is told to accept it, and a prune keeps the last copy of the root.
+
+var incompleteBackupFeature = version.Feature{Name: "a backup that omits a damaged tenant", Version: 2}
+
+// isTenantDamage reports whether err, from copyRoot, shows damage that only the tenant of rootKey has.
+func isTenantDamage(rootKey string, err error) bool {
+	_, isManifest := catalog.ParseManifestKey(rootKey)
+	_, isRules := catalog.ParseTenantKey(ruler.DocumentPrefix, rootKey)
+	return (isManifest || isRules) && (catalog.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, block.ErrCorrupt))
+}
+
+// checkComplete returns an error if i has OmittedRoots.
+func (i Inventory) checkComplete() error {
+	if len(i.OmittedRoots) == 0 {
+		return nil
+	}
+	return fmt.Errorf("backup %d is incomplete: it omits %d manifests or rule documents of damaged tenants, among them %s",
+		i.Number, len(i.OmittedRoots), i.OmittedRoots[0])
+}
+
+// failOmittedRoots makes the queries of each tenant fail whose manifest inventory omits. They would otherwise find no line.
+func failOmittedRoots(ctx context.Context, store bucket.Bucket, inventory Inventory, reporter *Reporter) error {
+	for _, key := range inventory.OmittedRoots {
+		tenantID, isManifest := catalog.ParseManifestKey(key)
+		if !isManifest {
+			reporter.Printf("Warning: the backup omits the rules in %s. Their tenant must set them again.", key)
+			continue
+		}
+		if err := openCatalog(store).RequireRebuild(ctx, tenantID); err != nil {
+			return err
+		}
+		reporter.Printf("Warning: the backup lacks lines of tenant %q. Its queries fail until you run 'ringlog admin rebuild %s', "+
+			"which serves the objects that the backup has, and any that you copy from an earlier one.", tenantID, key)
+	}
+	return nil
+}
+
+// selectKeptBackups partitions numbers, which ascend. It keeps the newest keepCount backups and, for each root that the newest one
+// omits, the last backup that has it.
+func selectKeptBackups(ctx context.Context, store bucket.Bucket, numbers []uint64, keepCount int) (kept, dropped []uint64, _ error) {
+	var omittedByAll []string
+	dropped = []uint64{}
+	for index, number := range slices.Backward(numbers) {
+		isKept, isNewest := len(numbers)-index <= keepCount, index == len(numbers)-1
+		if isNewest || len(omittedByAll) > 0 {
+			inventory, err := readInventory(ctx, store, number)
+			if err != nil && !isDamage(err) {
+				return nil, nil, err
+			}
+			if isNewest {
+				omittedByAll = inventory.OmittedRoots
+			} else if err == nil {
+				previousCount := len(omittedByAll)
+				omittedByAll = slices.DeleteFunc(omittedByAll, func(key string) bool {
+					return slices.ContainsFunc(inventory.Objects, func(entry Entry) bool { return entry.Key == key })
+				})
+				isKept = isKept || len(omittedByAll) < previousCount
+			}
+		}
+		if isKept {
+			kept = append(kept, number)
+		} else {
+			dropped = append(dropped, number)
+		}
+	}
+	slices.Reverse(kept)
+	slices.Reverse(dropped)
+	return kept, dropped, nil
+}
