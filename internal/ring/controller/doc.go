@@ -15,8 +15,8 @@
 //
 //   - Added, and read at once: The previous placement is writable, and the older ones are fenced.
 //   - Writable: In all but at most two partitions, two replicas report the version. Each new partition has two ready
-//     replicas.
-//   - Abandoned: It is not writable after 15 s.
+//     replicas. If its third node is unreachable and no push waits for the placement, they are in sync, or 6 s have passed.
+//   - Abandoned: It is not writable after 15 s, or two nodes of a new partition are unreachable.
 //   - The older ones are fenced: All reachable nodes know that it is writable, or 5 s have passed.
 //   - An older one is retired: In each of its partitions, two replicas enforce the fence and hold nothing of it that is
 //     unpublished. Both are ready, neither is superseded (T1), and both were ready at the same generation in the
