@@ -3,36 +3,52 @@ package sched
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"ringlog/internal/knownbug"
 )
 
-func TestShortSearchOvertakesItsTenantsCostlySearchesAmongManyTenants(t *testing.T) {
-	knownbug.Expect(t, "A tenant's costly searches can delay its own short ones", func() (err error) {
-		synctest.Test(t, func(t *testing.T) {
-			scheduler := New(1)
-			scheduler.pollNetwork = func() {}
-			search := func(ctx context.Context, tenant string, duration time.Duration) error {
-				return scheduler.Run(ctx, Request{Class: Search, Tenant: tenant, Priority: time.Now().UnixNano()}, func(checkpoint func() error) (err error) {
-					for ; duration > 0 && err == nil; duration -= timeSlice {
-						time.Sleep(timeSlice)
-						err = checkpoint()
-					}
-					return err
-				})
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
-			for index := range 6 * 16 {
-				go func() { _ = search(ctx, fmt.Sprint("tenant", index%16), time.Minute) }()
-			}
-			time.Sleep(time.Second)
-			err = search(ctx, "tenant0", 10*time.Millisecond)
-			cancel()
-			time.Sleep(time.Second) // The holder of the slot ends its time slice.
-		})
+// runSearch computes for duration in class Search.
+func runSearch(ctx context.Context, scheduler *Scheduler, tenant string, duration time.Duration) error {
+	return scheduler.Run(ctx, Request{Class: Search, Tenant: tenant, Priority: time.Now().UnixNano()}, func(checkpoint func() error) (err error) {
+		for ; duration > 0 && err == nil; duration -= timeSlice {
+			time.Sleep(timeSlice)
+			err = checkpoint()
+		}
 		return err
+	})
+}
+
+func TestShortSearchOvertakesItsTenantsCostlySearchesAmongManyTenants(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		defer cancel()
+		for index := range 6 * 16 {
+			searches.Go(func() { _ = runSearch(ctx, scheduler, fmt.Sprint("tenant", index%16), time.Minute) })
+		}
+		time.Sleep(time.Second)
+		if err := runSearch(ctx, scheduler, "tenant0", 10*time.Millisecond); err != nil {
+			t.Errorf("a search of 10ms has not finished in 5s: %v", err)
+		}
+	})
+}
+
+func TestFloodOfShortSearchesDoesNotStarveALongerOneOfTheirTenant(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		defer cancel()
+		for range 6 {
+			searches.Go(func() {
+				for runSearch(ctx, scheduler, "tenant", 10*time.Millisecond) == nil {
+				}
+			})
+		}
+		if err := runSearch(ctx, scheduler, "tenant", 200*time.Millisecond); err != nil {
+			t.Errorf("a search of 200ms has not finished in 3s: %v", err)
+		}
 	})
 }

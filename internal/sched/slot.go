@@ -23,6 +23,9 @@ const (
 	// See getPriority.
 	postponementFactor = 10
 	maxPostponement    = 300 * time.Millisecond
+	shortSearchTime    = maxPostponement / postponementFactor
+	// levelPostponement exceeds the age of any waiting search.
+	levelPostponement = time.Hour
 )
 
 // Slot is the right to use one core. It belongs to one goroutine. The methods of a nil *Slot only observe cancellation.
@@ -129,11 +132,18 @@ func (s *Slot) GetComputeTime() time.Duration {
 
 // getPriority postpones a search in proportion to its compute time, so that a short one overtakes the long ones of its tenant
 // without an estimate of either. The limit lets long ones finish one after another, instead of all at the end.
+//
+// Under overload, the long ones are older than that limit. A search therefore also drops by one level at shortSearchTime, and by another
+// each time that its compute time has quadrupled. It follows all searches of higher levels, whatever their age.
 func (s *Slot) getPriority() int64 {
 	if s.request.Class != Search {
 		return s.request.Priority
 	}
-	return s.request.Priority + int64(min(postponementFactor*s.computeTime, maxPostponement))
+	postponement := min(postponementFactor*s.computeTime, maxPostponement)
+	for levelEnd := shortSearchTime; s.computeTime >= levelEnd; levelEnd *= 4 {
+		postponement += levelPostponement
+	}
+	return s.request.Priority + int64(postponement)
 }
 
 func (s *Slot) acquire(ctx context.Context) error {
@@ -200,7 +210,9 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 		s.tenant = state.queue.Hold(s.request.Tenant, 1)
 	} else if s.tenant == nil || class != s.request.Class || s.epoch != scheduler.epoch || scheduler.hasWaiters() {
 		start := scheduler.now
-		waiter := state.queue.Enqueue(fairqueue.Request{Tenant: s.request.Tenant, Weight: 1, Priority: s.getPriority()}, s.sequence, start)
+		waiter := state.queue.Enqueue(fairqueue.Request{
+			Tenant: s.request.Tenant, Weight: 1, Priority: s.getPriority(), IsDemoted: class == Search && s.computeTime >= shortSearchTime,
+		}, s.sequence, start)
 		s.releaseIfHeld()
 		scheduler.grantSlots()
 		err := state.queue.Wait(ctx, waiter, &scheduler.mutex)

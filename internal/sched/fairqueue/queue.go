@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
+	"math"
 	"sync"
 	"time"
 )
+
+// One in promotionInterval grants of a tenant goes to its oldest waiter with Request.IsDemoted.
+const promotionInterval = 8
 
 // Queue orders the waiters for one resource, and records what each tenant holds. Its owner decides when a waiter fits,
 // and serializes all calls. The zero value is empty.
@@ -35,6 +39,8 @@ type Tenant struct {
 	sequence uint64
 	waiters  indexedHeap[*Waiter]
 	backlog  backlog
+	// demotedCount counts the waiters with isDemoted, and bypassCount the grants that have left one waiting.
+	demotedCount, bypassCount int
 }
 
 // GetHeldWeight returns 0 if t is nil.
@@ -66,6 +72,7 @@ type Waiter struct {
 	Epoch       uint64
 	tier        int
 	priority    int64
+	isDemoted   bool
 	enqueueTime time.Duration
 	granted     chan struct{}
 }
@@ -157,9 +164,12 @@ func (q *Queue) Enqueue(request Request, sequence uint64, now time.Duration) *Wa
 	tenant := q.Hold(request.Tenant, 0)
 	waiter := &Waiter{
 		Tenant: tenant, Weight: request.Weight, Sequence: sequence, priority: request.Priority, enqueueTime: now,
-		tier: request.Tier, granted: make(chan struct{}),
+		tier: request.Tier, isDemoted: request.IsDemoted, granted: make(chan struct{}),
 	}
 	heap.Push(&tenant.waiters, waiter)
+	if waiter.isDemoted {
+		tenant.demotedCount++
+	}
 	tenant.backlog.add(1, now)
 	q.backlog.add(1, now)
 	if len(tenant.waiters) > 1 {
@@ -187,6 +197,24 @@ func (q *Queue) Grant(waiter *Waiter) {
 	q.moveToBack(waiter.Tenant)
 	q.removeWaiter(waiter)
 	close(waiter.granted)
+	if tenant := waiter.Tenant; tenant.demotedCount > 0 {
+		if tenant.bypassCount++; tenant.bypassCount%promotionInterval == 0 {
+			q.promoteOldestDemotedWaiter(tenant)
+		}
+	}
+}
+
+// promoteOldestDemotedWaiter takes linear time. tenant must have a waiter with isDemoted.
+func (q *Queue) promoteOldestDemotedWaiter(tenant *Tenant) {
+	var oldest *Waiter
+	for _, waiter := range tenant.waiters {
+		if waiter.isDemoted && (oldest == nil || waiter.Sequence < oldest.Sequence) {
+			oldest = waiter
+		}
+	}
+	oldest.priority = math.MinInt64
+	heap.Fix(&tenant.waiters, oldest.index)
+	heap.Fix(&q.waitingTenants, tenant.index)
 }
 
 // Wait unlocks mutex, which guards q, until waiter is granted or ctx ends. It returns with mutex locked. After an error,
@@ -218,6 +246,9 @@ func (q *Queue) removeWaiter(waiter *Waiter) {
 		heap.Remove(&q.waitingTenants, tenant.index)
 	}
 	heap.Remove(&tenant.waiters, waiter.index)
+	if waiter.isDemoted {
+		tenant.demotedCount--
+	}
 	tenant.backlog.add(-1, waiter.enqueueTime)
 	q.backlog.add(-1, waiter.enqueueTime)
 	q.Release(tenant, 0, 0)

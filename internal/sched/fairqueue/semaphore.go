@@ -25,6 +25,8 @@ type Request struct {
 	Priority int64
 	// Tier orders waiters before fairness and Priority do: the lowest value first.
 	Tier int
+	// IsDemoted means that the tenant's later requests can precede this one without a limit. See promotionInterval.
+	IsDemoted bool
 }
 
 // Semaphore is a tenant-fair weighted semaphore. It is safe for concurrent use.
