@@ -75,14 +75,16 @@ const maxCheapBytes = 128 << 20
 // that makes it a scan, and its tenant has too many of those, the refusal cancels ctx.
 func AddCost(ctx context.Context, byteCount int64) {
 	updateQuery(ctx, func(query *runningQuery) {
-		if query.costBytes += byteCount; query.costBytes > maxCheapBytes {
+		if query.costBytes+byteCount > maxCheapBytes {
 			query.controller.recentScans.addSignature(query.signature)
 			query.raiseClass(classScan)
 		}
+		query.costBytes += byteCount
 	})
 }
 
-// A query that becomes a scan after maxRefusalAge counts as one without asking. A refusal would be late, and waste its work.
+// A query that has sent tasks, and becomes a scan after maxRefusalAge, counts as one without asking. A refusal would be late, and
+// waste its work. Before its first tasks it always asks, since under overload every listing can take that long.
 const maxRefusalAge = 500 * time.Millisecond
 
 // raiseClass requires q.mutex.
@@ -91,7 +93,7 @@ func (q *runningQuery) raiseClass(class costClass) {
 		q.releaseLease()
 		q.key.Class = class
 		event := eventAcquire
-		if class == classScan && time.Since(q.startTime) > maxRefusalAge {
+		if class == classScan && q.costBytes > 0 && time.Since(q.startTime) > maxRefusalAge {
 			event = eventRenew
 		}
 		q.releaseLease = q.controller.acquireLease(q.ctx, q.key, event, q.cancel)

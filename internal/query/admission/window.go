@@ -3,6 +3,7 @@ package admission
 import (
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,14 +80,19 @@ type window struct {
 	refusalTime                  time.Time
 }
 
-// applyUpdate returns false if it refuses or revokes a lease.
-func (w *window) applyUpdate(update leaseUpdate, now time.Time) bool {
+// hasLateLease returns false if w is nil.
+func (w *window) hasLateLease() bool {
+	return w != nil && slices.ContainsFunc(slices.Collect(maps.Values(w.leases)), func(held lease) bool { return held.isLate })
+}
+
+// applyUpdate returns false if it refuses or revokes a lease. With extendsGrace, the limit is at least burstQueryCount.
+func (w *window) applyUpdate(update leaseUpdate, now time.Time, extendsGrace bool) bool {
 	held, exists := w.leases[update.ID]
 	if !exists {
 		held.position = len(w.leases)
 	}
 	switch {
-	case update.Event == eventAcquire && !w.tryAdmit(update.CoordinatorID, now):
+	case update.Event == eventAcquire && !w.tryAdmit(update.CoordinatorID, now, extendsGrace):
 		return false
 	case update.Event == eventRelease:
 		if !update.IsLate {
@@ -131,7 +137,7 @@ func (w *window) countCompetingLeases(coordinatorID uint64) int {
 	return len(w.leases) - maxCount
 }
 
-func (w *window) tryAdmit(coordinatorID uint64, now time.Time) bool {
+func (w *window) tryAdmit(coordinatorID uint64, now time.Time, extendsGrace bool) bool {
 	if len(w.leases) == 0 {
 		w.limit = math.Inf(1)
 	}
@@ -139,7 +145,7 @@ func (w *window) tryAdmit(coordinatorID uint64, now time.Time) bool {
 		w.admissionCount = 0
 		w.refusalCount = 0
 	}
-	isWithinBurst := w.admissionCount < graceQueryCount && len(w.leases) < burstQueryCount
+	isWithinBurst := (extendsGrace || w.admissionCount < graceQueryCount) && len(w.leases) < burstQueryCount
 	if !isWithinBurst && float64(len(w.leases)) >= w.limit && float64(w.countCompetingLeases(coordinatorID)) >= w.limit {
 		w.refusalTime = now
 		w.refusalCount++
@@ -171,7 +177,10 @@ func (t *windowTable) applyUpdate(update leaseUpdate) error {
 	if update.Window.Class == classLimited {
 		return current.applyLimitedUpdate(update, now)
 	}
-	if !current.applyUpdate(update, now) {
+	// Late scans must not cause the refusal of cheap queries. They delay those, and each is in their window until it has its listing.
+	extendsGrace := update.Window.Class == classCheap && update.Event == eventAcquire &&
+		t.windows[windowKey{Tenant: update.Window.Tenant, Class: classScan}].hasLateLease()
+	if !current.applyUpdate(update, now, extendsGrace) {
 		return status.Errorf(status.RateLimited, "tenant %s has %d running queries of this kind, which is all that the cluster can answer in time; retry later",
 			update.Window.Tenant, len(current.leases))
 	}

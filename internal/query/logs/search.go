@@ -173,7 +173,7 @@ func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error
 	shares := estimateShares(sources, s.parameters.Cell.Keys)
 	defer s.collector.compact()
 	return plan.Scatter(ctx, s.query, plan.Job[scanParameters, collection]{
-		Procedure: collectProcedure, Sources: sources, MinBatchWeight: minBatchWeight,
+		Procedure: collectProcedure, Sources: sources, MinBatchWeight: minBatchWeight, TimeRange: &s.parameters.Cell.TimeRange,
 		Prepare: func(indexes []int, _ int) *scanParameters {
 			quota := max(int(quotaMargin*shares.getMaxShare(indexes)*float64(missingCount)+minQuota/s.service.PhaseDivisor), 1)
 			for _, index := range indexes {

@@ -36,6 +36,8 @@ type Job[Parameters, Result any] struct {
 	MinBatchWeight int64
 	// IsLight means that the tasks read few or no lines, which divides the weight of the sources by lightWeightDivisor.
 	IsLight bool
+	// TimeRange, if not nil, contains the timestamps of all lines that the tasks read.
+	TimeRange *model.TimeRange
 	// Key, if not nil, keeps Sources, which must be sections, in one batch for the worker of that placement key.
 	Key *uint64
 	// InlineRange, if not nil, contains the timestamps of stored entries in the parameters, so that the task gets their deletions.
@@ -83,7 +85,7 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 	for index := range indexes {
 		indexes[index] = index
 	}
-	if admission.AddCost(ctx, s.sumWeights(indexes)); ctx.Err() != nil {
+	if admission.AddCost(ctx, s.estimateCost(indexes)); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	queues := s.planQueues(indexes)
@@ -141,6 +143,23 @@ func (s *scatter[Parameters, Result]) sumWeights(indexes []int) (weight int64) {
 	}
 	if s.job.IsLight {
 		return weight / lightWeightDivisor
+	}
+	return weight
+}
+
+// estimateCost is sumWeights, but takes the part of a section outside Job.TimeRange as light. Otherwise a read of a few new
+// lines would count as a scan as soon as a burst's large sections span their timestamps.
+func (s *scatter[Parameters, Result]) estimateCost(indexes []int) (weight int64) {
+	if s.job.TimeRange == nil || s.job.IsLight {
+		return s.sumWeights(indexes)
+	}
+	getDuration := func(r model.TimeRange) float64 { return max(float64(r.Max)-float64(r.Min), 0) + 1 }
+	for _, index := range indexes {
+		source, fraction := s.job.Sources[index], 1.0
+		if whole := source.GetTimeRange(); source.Section != nil {
+			fraction = max(getDuration(whole.Intersect(*s.job.TimeRange))/getDuration(whole), 1.0/lightWeightDivisor)
+		}
+		weight += int64(fraction * float64(source.GetWeight()))
 	}
 	return weight
 }
