@@ -1,0 +1,23 @@
+# An overloading burst could not find its own new lines
+
+**Found by** the scenario `overload-3x` (KB69).
+
+**How it showed.** During the burst, 11 of 50 searches for a push that was just acknowledged got an answer. The others got 429 or took over 5 s.
+
+**Causes, and fixes.**
+
+| Cause | Fix |
+| --- | --- |
+| Within a tenant, a search lost at most 300 ms of priority by computing, so a short one waited for every older scan | It drops by a level after 30 ms and 120 ms of CPU time. One in 8 turns goes to the oldest such search, so that none starves |
+| A query that became a scan after 500 ms was not refused. Under overload each listing takes that long, so the window of scans limited nothing | A query always asks before its first tasks |
+| Each scan is in the window of cheap queries until it has its listing. That window shrank to 6, and refused the cheap ones | Its limit is at least 32 while a scan of the tenant is late |
+| A read of one millisecond counted each overlapping section whole, and so was a scan | A log search counts the queried part of a section's time range, and at least 1/32 |
+
+**Tried, and dropped.** A fixed minimum of 24 for cheap queries raised their latency in a flood from 1 s to 2.4 s.
+
+**Tests.** `TestShortSearchOvertakesItsTenantsCostlySearchesAmongManyTenants`, `TestFloodOfShortSearchesDoesNotStarveALongerOneOfTheirTenant`,
+`TestScansWithSlowListingsAreRefusedInsteadOfCheapQueries` and `TestCostOfASectionFollowsTheQueriedPartOfItsTimeRange`.
+[The decision](../../decisions/overload-by-a-burst.md) has the measurements.
+
+**Cost.** A scan can be refused after its listing, however long that took. Beside a flood of its tenant's short searches, a long one gets an eighth
+of the turns. A section with a few late lines spans more time than most of its lines, so a scan of it can count as cheap.
