@@ -10,7 +10,6 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/envelope"
-	"ringlog/internal/knownbug"
 )
 
 func TestFenceDeletesTheCopiesOfAnInterruptedRebuild(t *testing.T) {
@@ -69,11 +68,14 @@ func TestCorruptRootAndMarkerDelayOnlyTheirTenantInARecovery(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		rootKey := catalog.ManifestKey(damagedTenant)
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
-		f.corruptObject(rootKey, 5)
+		restoreRoot := f.corruptObject(rootKey, 5)
 		f.corruptObject("versions/"+rootKey, 5)
 		f.flushTenants(1, 2)
-		knownbug.Expect(t, "A damaged manifest with a corrupt marker stops a recovery", func() error { return f.flusher.RecoverLevel0(t.Context()) })
-		requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
 		requireNoError(t, f.flusher.RecoverLevel0(t.Context()))
+		restoreRoot()
+		_, err := f.newCompactor().store.ReadManifest(t.Context(), damagedTenant)
+		requireErrorNaming(t, err, rootKey)
+		requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
+		f.requireEntries(1)
 	})
 }

@@ -74,7 +74,8 @@ func (r *Repairer) publishInBatches(ctx context.Context, objects []model.Level0O
 	return nil
 }
 
-// publishOrDefer calls publishObjects. If that fails, it defers the corrupt objects of visitUnpublished, and calls it again.
+// publishOrDefer calls publishObjects. If that fails, it replaces corrupt markers, defers the corrupt objects of visitUnpublished,
+// and calls it again.
 func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(context.Context) error,
 	visitUnpublished func(visit func([]catalog.Level0Info) error) error,
 ) error {
@@ -82,8 +83,11 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 	if publishError == nil {
 		return nil
 	}
-	hasDeferred := false
-	err := visitUnpublished(func(unpublished []catalog.Level0Info) error {
+	hasDeferred, err := r.replaceCorruptMarkers(ctx)
+	if err != nil {
+		return errors.Join(publishError, err)
+	}
+	err = visitUnpublished(func(unpublished []catalog.Level0Info) error {
 		corrupt, err := r.findCorruptObjects(ctx, unpublished)
 		if err != nil {
 			return err
@@ -99,6 +103,24 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 		r.config.Logger.Warn("the recovery leaves deferred sections unpublished", "error", err)
 	}
 	return publishObjects(ctx)
+}
+
+// replaceCorruptMarkers lets the tenants whose deferrals could not be recorded wait for a rebuild, so that the others need not.
+// Only a recovery does so: elsewhere, the unpublished objects fail no query.
+func (r *Repairer) replaceCorruptMarkers(ctx context.Context) (hasReplaced bool, _ error) {
+	tenants, err := r.store.ListDeferredTenants(ctx)
+	for _, tenant := range tenants {
+		isReplaced, replaceError := r.store.ReplaceCorruptMarker(ctx, tenant)
+		if isReplaced && replaceError == nil {
+			r.config.Logger.Warn("a corrupt version marker was replaced, and its manifest needs a rebuild", "key", catalog.ManifestKey(tenant))
+			hasReplaced = true
+		}
+		// One tenant's unreadable document must not stop the deferral of other tenants' corrupt sections.
+		if !catalog.IsUnreadable(replaceError) {
+			err = errors.Join(err, replaceError)
+		}
+	}
+	return hasReplaced, err
 }
 
 // CheckPublished fails unless the partition's ledger lists notices and the objects that are recorded as missing, apart from those
