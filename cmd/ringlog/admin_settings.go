@@ -69,12 +69,20 @@ func (f *adminFlags) adaptRegistryCommand(run registryCommand, isReadOnly bool) 
 	})
 }
 
+// conversionFlagName is a flag of repair-settings.
+const conversionFlagName = "allow-conversion"
+
 // checkEarlierReleaseStopped implements tenant.Registry.CheckConversion. Only the first release runs without settings.
 func checkEarlierReleaseStopped(command *cobra.Command, store bucket.Bucket, storedFormat int) error {
 	if storedFormat == 0 {
 		if isUnbound, err := identity.IsUnbound(command.Context(), store); err != nil || !isUnbound {
 			return err
 		}
+	}
+	// Nodes that wait for a repair write no lease, so only the operator knows their release.
+	if flag := command.Flags().Lookup(conversionFlagName); flag != nil && flag.Value.String() != "true" {
+		return errors.New("the repair would convert the settings of an earlier release, whose waiting nodes could not read them; " +
+			"nothing was changed: use that release's command, or pass --" + conversionFlagName + " if the nodes have this release")
 	}
 	err := backup.CheckLeaseUnchanged(command.Context(), store, backup.LeaseTakeoverTimeout, newReporter(command))
 	if errors.Is(err, backup.ErrClusterRunning) {
@@ -158,6 +166,7 @@ func newRepairSettingsCommand(f *adminFlags) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "allow a repair that may lose tokens, revocations and overrides")
+	command.Flags().Bool(conversionFlagName, false, "with --bucket: convert the settings of an earlier release, which its nodes cannot read afterwards")
 	f.addBucketFlags(command)
 	return command
 }

@@ -2,20 +2,18 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/identity"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
@@ -57,7 +55,7 @@ func TestRepairDoesNotConvertTheSettingsOfARunningEarlierRelease(t *testing.T) {
 	for _, omittedKeys := range [][]string{{settingsRootKey}, {settingsRootKey, "cluster/settings-version.json"}} {
 		store := startBucketWithSettings(t, "v2", omittedKeys...)
 		startLeaseRenewal(t, store.Client)
-		require.ErrorContains(t, store.runAdmin(t, io.Discard, "repair-settings", "--confirm"), "earlier release")
+		require.ErrorContains(t, store.runAdmin(t, io.Discard, "repair-settings", "--confirm", "--allow-conversion"), "earlier release run")
 	}
 }
 
@@ -92,16 +90,8 @@ func TestRepairDoesNotConvertTheSettingsOfAWaitingEarlierRelease(t *testing.T) {
 	t.Parallel()
 	// Nodes that wait for the repair write nothing, so this is their bucket.
 	store := startBucketWithSettings(t, "v2", settingsRootKey)
-	var output strings.Builder
-	err := store.runAdmin(t, &output, "repair-settings", "--confirm")
-	knownbug.Expect(t, "A repair converts the settings under waiting nodes", func() error {
-		if err != nil {
-			require.ErrorContains(t, err, "earlier release")
-			return nil
-		}
-		if !strings.Contains(output.String(), "earlier release cannot read") {
-			t.Errorf("expected a warning about the conversion, actual output %q", &output)
-		}
-		return errors.New("the settings were converted")
-	})
+	require.ErrorContains(t, store.runAdmin(t, io.Discard, "repair-settings", "--confirm"), "--allow-conversion")
+	_, _, err := store.Get(t.Context(), settingsRootKey, "")
+	require.ErrorIs(t, err, bucket.ErrNotFound)
+	require.NoError(t, store.runAdmin(t, io.Discard, "repair-settings", "--confirm", "--allow-conversion"))
 }

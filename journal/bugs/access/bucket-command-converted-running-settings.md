@@ -18,10 +18,10 @@ release convert the settings at their start, so a cluster that runs on an older 
 | `repair-settings` skipped the check if the root was missing or corrupt | It also takes the format from the version marker and the pages. |
 | So did any change on `5dcd682` nodes that had written no root | Without settings, an identity without locations shows that release. |
 
-**Still open**, found by an independent tester (a model). Nodes of 7bdbd10 that restart after the loss of the root wait for the repair
-and write no lease, so their bucket is that of a stopped cluster. A refusal would also block the repair that waiting nodes of this
-release need during an upgrade. The command therefore converts the settings and warns; the nodes stay at 503 until they are upgraded.
-`TestRepairDoesNotConvertTheSettingsOfAWaitingEarlierRelease` is expected to fail.
+**Waiting nodes**, found by an independent tester (a model). Nodes of 7bdbd10 that restart after the loss of the root wait for the repair
+and write no lease, so their bucket is that of a stopped cluster. The repair converted the settings, and the nodes stayed at 503. Nothing in
+the bucket shows the release of waiting nodes, so `repair-settings` now refuses a conversion without `--allow-conversion`. The cost is that flag,
+for nodes of this release that wait for a repair during their upgrade. `TestRepairDoesNotConvertTheSettingsOfAWaitingEarlierRelease` shows it.
 
 **Tests.** `TestSettingsOfARunningEarlierReleaseAreNotConverted`, and the other tests of `cmd/ringlog/admin_settings_test.go`.
 
