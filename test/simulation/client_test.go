@@ -35,7 +35,7 @@ func (w *world) newClient(index int) *client {
 func (c *client) newSnapshotReader(now func() time.Time) *snapshot.Reader {
 	w := c.world
 	return snapshot.NewReader(snapshot.Config{
-		Catalog: w.newCatalog(now, c.getRecentPeers()), Logger: discardingLogger, CountReplan: func() { w.countEvent("a query replans") },
+		Catalog: w.newCatalog(now, c.getRecentPeers(), nil), Logger: discardingLogger, CountReplan: func() { w.countEvent("a query replans") },
 	})
 }
 

@@ -200,6 +200,12 @@ func (t *term) runRound() error {
 	return err
 }
 
+// announceRing is the end of membership.Service.AdvanceRingVersion.
+func (n *node) announceRing(stored ring.Stored) {
+	n.installRing(stored)
+	(&term{node: n}).pollNodes(stored.Ring.GetServingNodes(), stored.GetVersion())
+}
+
 func (t *term) pollNodes(targets []ring.Node, ringVersion uint64) (statuses []controller.NodeStatus) {
 	w, pendingCount := t.world, len(targets)
 	poller := w.current

@@ -143,7 +143,7 @@ func (n *node) runServices() {
 	w := n.world
 	n.clock = n.newClock()
 	n.voteOnTime()
-	n.catalog = w.newCatalog(n.clock.Now, n.getRecentPeers())
+	n.catalog = w.newCatalog(n.clock.Now, n.getRecentPeers(), n.announceRing)
 	n.storage = n.newStorage()
 	n.server = quorum.Server{
 		NodeID: n.member.ID, Rings: n, FindReplica: n.findReplica, CheckRecord: n.storage.CheckRecord,

@@ -34,8 +34,8 @@ func (w *world) sleepInEnvironment(_ context.Context, duration time.Duration) er
 	return nil
 }
 
-// newCatalog returns the catalog of one process.
-func (w *world) newCatalog(now func() time.Time, peers catalog.Peers) *catalog.Catalog {
+// newCatalog returns the catalog of one process. announceRing is nil unless that is a node.
+func (w *world) newCatalog(now func() time.Time, peers catalog.Peers, announceRing func(ring.Stored)) *catalog.Catalog {
 	var store bucket.Bucket = w.bucket
 	if w.checksUsage {
 		store = classifiedBucket{store}
@@ -48,7 +48,10 @@ func (w *world) newCatalog(now func() time.Time, peers catalog.Peers) *catalog.C
 		},
 		ShareRead: w.newReadSharer(), Peers: peers,
 		RaiseMark: func(ctx context.Context) error {
-			_, err := ring.AdvanceVersion(ctx, w.bucket, ring.Stored{})
+			stored, err := ring.AdvanceVersion(ctx, w.bucket, ring.Stored{})
+			if err == nil && announceRing != nil && stored.Ring != nil {
+				announceRing(stored)
+			}
 			return err
 		},
 	})

@@ -101,7 +101,7 @@ func newWorld(seed uint64) *world {
 	w.objectStore = w.newObjectStore()
 	w.bucket.Now = func() time.Time { return w.getWallTime(bucketHost) }
 	w.bucket.SetHook(w.runBucketOperation)
-	w.checkerCatalog = w.newCatalog(w.getTime, nil)
+	w.checkerCatalog = w.newCatalog(w.getTime, nil, nil)
 	return w
 }
 

@@ -428,3 +428,14 @@ func TestNodeKnowsWhichControllerHasPolledIt(t *testing.T) {
 		return poller != nil && poller.GetPeer() == holder.node.GetPeer()
 	})
 }
+
+func TestAdvancedRingVersionIsKnownToAllNodes(t *testing.T) {
+	_, nodes := startCluster(t, 3, controller.Config{})
+	require.NoError(t, nodes[0].AdvanceRingVersion(t.Context()))
+	expected := nodes[0].Current().ManifestEpoch
+	for _, n := range nodes {
+		if actual := n.Current().ManifestEpoch; actual != expected || actual == 0 {
+			t.Errorf("%s has the manifest epoch %d, expected %d", n.node.ID, actual, expected)
+		}
+	}
+}

@@ -141,8 +141,8 @@ func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
 		for _, node := range cluster.nodes {
 			requireNoError(t, node.Maintain(t.Context()))
 		}
-		// One LIST is of the tenants, two are of the level-0 objects, and two of the ledgers. Each node probes the bucket once.
-		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 5, bucket.OperationGet: tenantCount + nodeCount, bucket.OperationPutIf: nodeCount})
+		// One LIST is of the tenants, and two each of the level-0 objects, the ledgers and the partitions' markers. Each node probes the bucket once.
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 7, bucket.OperationGet: tenantCount + nodeCount, bucket.OperationPutIf: nodeCount})
 		if actual, expected := cluster.lookupCount.Load(), int64(2*tenantCount+3*nodeCount-1); actual != expected {
 			t.Errorf("a pass of all nodes looked up %d owners, expected %d", actual, expected)
 		}

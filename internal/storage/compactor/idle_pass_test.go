@@ -13,8 +13,8 @@ import (
 func TestIdlePassReadsOneObjectOfEachTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tenantCount, ledgerReadCount = 20, 4
-		// One listing is of the tenants. Each of two passes over level 0 lists that, the ledgers, and the partition.
-		const listingCount = 1 + 2*3
+		// One listing is of the tenants. Each of two passes over level 0 lists that, the ledgers, the markers, and the partition.
+		const listingCount = 1 + 2*4
 		f, ctx := newFixture(t), t.Context()
 		time.Sleep(time.Hour)
 		owner := f.newCompactorWithConfig(Config{
