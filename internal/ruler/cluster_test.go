@@ -80,6 +80,10 @@ type testCluster struct {
 	isSuspended   atomic.Bool
 	// queriesNeedBucket makes a query fail during bucketLoss.
 	queriesNeedBucket atomic.Bool
+	// bucketLatency is the time.Duration that each request to the bucket takes in addition to requestLatency.
+	bucketLatency atomic.Int64
+	// hasDamagedSettings makes canReadBucket false.
+	hasDamagedSettings atomic.Bool
 
 	mutex         sync.Mutex
 	notifications map[string][]receivedNotification
@@ -184,6 +188,9 @@ func (n *testNode) Now() time.Time {
 
 func (n *testNode) canReadBucket() bool {
 	n.waitWhilePaused()
+	if n.cluster.hasDamagedSettings.Load() {
+		return false
+	}
 	changeTime := n.bucketLoss.changeTime.Load()
 	if n.bucketLoss.isOn.Load() {
 		return time.Since(*changeTime) < 10*time.Second-n.pollDelay
@@ -202,6 +209,9 @@ func (n *testNode) ensureCurrent(context.Context) error {
 func (n *testNode) sendRequest(ctx context.Context, fault *faultSwitch) error {
 	n.waitWhilePaused()
 	time.Sleep(requestLatency)
+	if latency := time.Duration(n.cluster.bucketLatency.Load()); latency > 0 {
+		wait.Sleep(ctx, latency)
+	}
 	return fault.waitUntilOff(ctx)
 }
 

@@ -210,7 +210,7 @@ func TestEvaluatorWithFailedQueriesSendsNoAlertThatItsSuccessorHasResolved(t *te
 	require.Equal(t, "err firing 7", e.evaluate(isolated, 3))
 	e.queryErr = nil
 	require.Equal(t, "err inactive 3", e.evaluate(successor, 3, "b", "c", "d"))
-	state, err := isolated.getConfirmedState(t.Context())
+	state, err := (&alertSender{groupRunner: isolated}).getConfirmedState(t.Context())
 	require.Equal(t, []any{true, nil}, []any{state == nil, err})
 }
 

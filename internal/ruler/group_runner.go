@@ -16,6 +16,9 @@ import (
 // catchUpWindow is the age up to which missed evaluations are performed. It exceeds the duration of a takeover.
 const catchUpWindow = 30 * time.Second
 
+// loadSpacingFactor is the pause between two loads that only failed queries require, as a multiple of the duration of the first.
+const loadSpacingFactor = 4
+
 type groupID struct{ namespace, name string }
 
 // groupRunner evaluates one version of a group. Its workers store and send the latest result, so that no evaluation waits for them.
@@ -41,6 +44,8 @@ type groupRunner struct {
 	needsCatchUp bool
 	// startTime is when the latest evaluation began, which may be long after it was due.
 	startTime time.Time
+	// nextLoadTime is the time before which a failed query causes no loadAlerts.
+	nextLoadTime time.Time
 	// textErr is set if the latest evaluation lacks the texts of its rules.
 	textErr error
 	// durations are those of the last two evaluations.
@@ -153,11 +158,15 @@ func (g *groupRunner) advance(ctx context.Context) {
 		g.state.interruptionTime = time.Now()
 	}
 	if isDue && (g.needsLoad.Swap(false) || g.getUnevaluatedDuration(evaluationTime) > 0) {
-		g.state.isUnverified = true
+		g.state.isUnverified, g.nextLoadTime = true, time.Time{}
 	}
-	// While the bucket does not answer, only a worker waits for it.
-	if g.state.changeCount != g.store.changeCount.Load() || isDue && g.state.isUnverified && !g.store.isUnreachable.Load() {
+	// While the bucket does not answer, only a worker waits for it. A load before each evaluation would keep a group with a failing
+	// rule behind its schedule for as long as the bucket is slow.
+	loadTime := time.Now()
+	mayLoad := !g.store.isUnreachable.Load() && !loadTime.Before(g.nextLoadTime)
+	if g.state.changeCount != g.store.changeCount.Load() || isDue && g.state.isUnverified && mayLoad {
 		g.loadAlerts(ctx)
+		g.nextLoadTime = time.Now().Add(loadSpacingFactor * min(time.Since(loadTime), alertStoreTimeout))
 		evaluationTime, isDue = g.getNextTime(g.config.Clock.Now())
 	}
 	switch {

@@ -78,6 +78,10 @@ func TestThreeRulersAgreeWithAnIdealEvaluatorInOutagesOfTheBucket(t *testing.T) 
 	compareWithIdealEvaluator(t, 20, (*testCluster).runRandomFaultsInOutages)
 }
 
+func TestThreeRulersAgreeWithAnIdealEvaluatorWhileTheBucketIsSlow(t *testing.T) {
+	compareWithIdealEvaluator(t, 12, (*testCluster).runRandomLatencies)
+}
+
 func compareWithIdealEvaluator(t *testing.T, seedCount uint64, runFaults func(*testCluster, *rand.Rand) (editTimes []time.Time)) {
 	for seed := range seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -163,6 +167,23 @@ func (c *testCluster) runRandomFaultsInOutages(random *rand.Rand) (editTimes []t
 			sleepRandomly(40)
 		}
 		time.Sleep(20 * time.Second)
+	}
+	return editTimes
+}
+
+// runRandomLatencies is runRandomFaults for a slow bucket, and a group with a rule whose query always fails.
+func (c *testCluster) runRandomLatencies(random *rand.Rand) (editTimes []time.Time) {
+	for range 6 {
+		group := newTestGroup(len(editTimes))
+		group.Rules = append(group.Rules, Rule{Alert: "Failing", Expression: timeoutExpression})
+		c.storeGroup(group)
+		editTimes = append(editTimes, time.Now())
+		time.Sleep(20 * time.Second)
+		latency := time.Duration(300+random.IntN(4000)) * time.Millisecond
+		c.t.Logf("%s: the latency is %s", time.Now().Format(time.StampMilli), latency)
+		c.bucketLatency.Store(int64(latency))
+		time.Sleep(time.Duration(1+random.IntN(200_000)) * time.Millisecond)
+		c.bucketLatency.Store(0)
 	}
 	return editTimes
 }

@@ -145,6 +145,10 @@ type alertSender struct {
 	baseURL    *url.URL
 	sentDigest uint64
 	sendTime   time.Time
+	// hasRestarted is set if the current delivery has already discarded a confirmed state.
+	hasRestarted bool
+	// recoveryTime is when isAwaitingSuccessor has first found the bucket readable, or zero.
+	recoveryTime time.Time
 }
 
 // sendAlerts is a stepFunction.
@@ -163,11 +167,16 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	s.waitForSave(ctx, state)
 	state, err := s.getConfirmedState(ctx)
 	if err != nil || state == nil {
+		s.hasRestarted = false
 		return resendInterval, err
 	}
-	// The next evaluation may have become due during the confirmation. With a hung bucket and a short interval, it always has.
-	if delay := s.getSuccessorDelay(state); delay > 0 && !s.store.isUnreachable.Load() {
-		return delay, nil
+	// An evaluation may have become due or ended during the confirmation. With a slow bucket one always has, so a delivery restarts only once.
+	if !s.hasRestarted && !s.store.isUnreachable.Load() && (s.getSuccessorDelay(state) > 0 || s.hasUnsavedReplay(state)) {
+		s.hasRestarted = true
+		return 0, nil
+	}
+	if s.hasRestarted = false; s.config.CanReadBucket() {
+		s.recoveryTime = time.Time{}
 	}
 	sendTime := time.Now()
 	s.sentDigest = 0
@@ -205,29 +214,33 @@ func (s *alertSender) isUnsentResolution(state *groupState, item notification) b
 		!item.EndsAt.After(state.time) && state.time.Sub(item.EndsAt) <= catchUpWindow
 }
 
-func (s *alertSender) isStored(item notification) bool {
+// hasUnsavedReplay reports whether the stored alerts precede an unsent resolution of state.
+func (s *alertSender) hasUnsavedReplay(state *groupState) bool {
 	known := s.store.known.Load()
-	return known != nil && !known.time.Before(item.EndsAt)
+	for _, item := range state.resolutions {
+		if s.isUnsentResolution(state, item.notification) && (known == nil || known.time.Before(item.EndsAt)) {
+			return true
+		}
+	}
+	return false
 }
 
-// waitForSave waits for up to changeDetectionTimeout until replayUnsentAlerts can replay all alerts of state.
+// waitForSave waits for up to changeDetectionTimeout while hasUnsavedReplay holds. If several nodes have evaluated an alert, the save
+// of all but one finds their state outdated.
 func (s *alertSender) waitForSave(ctx context.Context, state *groupState) {
 	deadline := time.Now().Add(changeDetectionTimeout)
-	for _, item := range state.resolutions {
-		for s.isUnsentResolution(state, item.notification) && !s.isStored(item.notification) {
-			if s.store.isUnreachable.Load() || time.Now().After(deadline) || !wait.Sleep(ctx, savePollInterval) {
-				return
-			}
+	for s.hasUnsavedReplay(state) {
+		if s.store.isUnreachable.Load() || time.Now().After(deadline) || !wait.Sleep(ctx, savePollInterval) {
+			return
 		}
 	}
 }
 
 // replayUnsentAlerts turns each unsent resolution in notifications into a firing alert, since Alertmanager ignores an alert that it
-// receives only as resolved. If several nodes have evaluated the alert, only the one that has stored its end replays it. Without the
-// bucket, predecessorTime is from the copy of the other node.
+// receives only as resolved. Without the bucket, predecessorTime is from the copy of the other node.
 func (s *alertSender) replayUnsentAlerts(state *groupState, notifications []notification) (isReplay bool) {
 	for index, item := range notifications {
-		if s.isUnsentResolution(state, item) && (s.isStored(item) || s.store.isUnreachable.Load()) && !s.isOutdated(state) {
+		if s.isUnsentResolution(state, item) && !s.isOutdated(state) {
 			notifications[index].EndsAt, isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), true
 		}
 	}
@@ -247,32 +260,44 @@ func (s *alertSender) getSuccessorDelay(state *groupState) time.Duration {
 
 // getConfirmedState returns the published state, or nil if another node has stored one that it lacks. The result of the latest due
 // evaluation needs no request to the bucket.
-func (g *groupRunner) getConfirmedState(ctx context.Context) (*groupState, error) {
-	if err := g.checkMayDeliver(ctx); err != nil {
+func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error) {
+	if err := s.checkMayDeliver(ctx); err != nil {
 		return nil, err
 	}
-	checkTime, state := time.Now(), g.published.Load()
-	isOld := !g.config.Clock.Now().Before(g.getFollowingTime(state.time))
+	checkTime, state := time.Now(), s.published.Load()
+	isOld := !s.config.Clock.Now().Before(s.getFollowingTime(state.time))
 	// A replay without the bucket requires that it is still unreachable after a pause.
-	mayHaveRecovered := state.mayLackUnsavedAlerts() && g.store.isUnreachable.Load()
+	mayHaveRecovered := state.mayLackUnsavedAlerts() && s.store.isUnreachable.Load()
 	hasReadStore := false
 	if state.isUnverified || isOld || mayHaveRecovered {
-		hasReadStore = g.store.detectChange(ctx, changeDetectionTimeout) == nil
+		hasReadStore = s.store.detectChange(ctx, changeDetectionTimeout) == nil
 	}
 	if isOld || state.mayLackUnsavedAlerts() {
-		g.fetchOwnCopy(ctx)
+		s.fetchOwnCopy(ctx)
 	}
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case g.isOutdated(state):
+	case s.isOutdated(state):
 		return nil, nil
 	case time.Since(checkTime) > callTimeout:
 		// The node was paused for long enough to be replaced.
 		return nil, errNotEvaluating
-	case hasReadStore && state.time.After(state.evaluatedTime) && !g.hasBucketAccessFor(true, takeoverTimeout):
-		// After an outage, a successor that this node cannot reach has yet to store its alerts.
+	case s.isAwaitingSuccessor(state, hasReadStore):
 		return nil, errNotEvaluating
 	}
 	return state, nil
+}
+
+// isAwaitingSuccessor holds for up to takeoverTimeout after an outage if all queries of state have failed: a successor that this node
+// cannot reach has yet to store its alerts. CanReadBucket does not bound that time, since it stays false while the settings are damaged.
+func (s *alertSender) isAwaitingSuccessor(state *groupState, hasReadStore bool) bool {
+	if !hasReadStore || !state.time.After(state.evaluatedTime) || s.hasBucketAccessFor(true, takeoverTimeout) {
+		s.recoveryTime = time.Time{}
+		return false
+	}
+	if s.recoveryTime.IsZero() {
+		s.recoveryTime = time.Now()
+	}
+	return time.Since(s.recoveryTime) < takeoverTimeout
 }
