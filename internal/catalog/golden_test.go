@@ -94,7 +94,7 @@ func TestRootFormats(t *testing.T) {
 		Deletion: model.Deletion{Query: "{}", TimeRange: model.TimeRange{Min: -1, Max: 70}, ExemptSelectors: []string{`{a="b"}`}, ArrivalEnd: 90}, SettingsVersion: 3,
 	}}
 	for name, removalEnd := range map[string]int64{"v4.root": 0, "v5.root": 71} {
-		expected.RemovalEnd, expected.RemovalTime = removalEnd, 2*removalEnd
+		expected.RemovalEnd, expected.RemovalTime, expected.OmissionCount = removalEnd, 2*removalEnd, uint64(3*removalEnd)
 		goldentest.RequireCodec(t, name, expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 			func(data []byte) (root, error) {
 				value, _, err := rootCodec.Decode(data)

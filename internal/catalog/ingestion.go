@@ -21,9 +21,19 @@ type IngestionCounter struct {
 	ResetVersion uint64
 }
 
-// CreditFunc returns the bytes that the IngestionCounter must omit if change applies to current: the duplicates among the entries
-// that change removes or, if it removes no object, the added entries that current may have had and lost.
-type CreditFunc func(ctx context.Context, current *Manifest, change Change) (creditBytes int64, _ error)
+// Credit is what the IngestionCounter must omit of a Change: the duplicates among the entries that it removes or, if it removes no
+// object, the added entries that the manifest may have had and lost.
+type Credit struct {
+	RawBytes int64
+	// IsUpperBound is set if RawBytes may include entries that are no copies.
+	IsUpperBound bool
+}
+
+// CreditFunc returns the Credit of change if that applies to current.
+type CreditFunc func(ctx context.Context, current *Manifest, change Change) (Credit, error)
+
+// GetOmissionCount returns the number of commits whose Credit was a positive upper bound. It restarts with the IngestionCounter.
+func (m *Manifest) GetOmissionCount() uint64 { return m.snapshot.Value.OmissionCount }
 
 // GetIngestionCounter returns the counter as of m.
 func (m *Manifest) GetIngestionCounter() IngestionCounter { return m.snapshot.Value.Ingestion }
@@ -56,16 +66,23 @@ func SumRawBytes(objects []Object) (rawBytes int64) {
 	return rawBytes
 }
 
-// measureIngestedBytes returns the effect of c on the IngestionCounter of current.
-func (c *Change) measureIngestedBytes(ctx context.Context, current *Manifest) (rawBytes int64, err error) {
+// measureIngestedBytes returns the effect of c on the IngestionCounter of current, and whether that may be too low.
+func (c *Change) measureIngestedBytes(ctx context.Context, current *Manifest) (rawBytes int64, hasOmission bool, err error) {
 	if len(c.Remove) == 0 || c.MeasureCredit == nil && c.DuplicateCount > 0 {
 		rawBytes = SumRawBytes(c.Add) - SumRawBytes(c.Remove)
 	}
 	if c.MeasureCredit == nil {
-		return rawBytes, nil
+		return rawBytes, false, nil
 	}
-	creditBytes, err := c.MeasureCredit(ctx, current, *c)
-	return rawBytes - creditBytes, err
+	credit, err := c.MeasureCredit(ctx, current, *c)
+	return rawBytes - credit.RawBytes, credit.IsUpperBound && credit.RawBytes > 0, err
+}
+
+// countOmission raises OmissionCount if r may have format 5. isFeatureActive may be nil.
+func (r *root) countOmission(isFeatureActive func(version.Feature) bool) {
+	if r.RemovalEnd != 0 || isFeatureActive != nil && isFeatureActive(RemovalEndFeature) {
+		r.OmissionCount++
+	}
 }
 
 // raiseRemovalEnd records the timestamps that change may remove.

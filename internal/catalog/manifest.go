@@ -36,6 +36,8 @@ type root struct {
 	RemovalEnd int64 `cbor:"-"`
 	// RemovalTime, in Unix microseconds, follows each of those commits.
 	RemovalTime int64 `cbor:"-"`
+	// OmissionCount is the result of GetOmissionCount. Only format 5 has it.
+	OmissionCount uint64 `cbor:"-"`
 }
 
 // emptyRootVersion is the version that Begin creates. Its content is always the same, so it needs no mark.

@@ -112,7 +112,7 @@ func (s *Store) AcceptOutdatedRoot(ctx context.Context, tenant string, lacksDocu
 	}
 	version, accepted := rootDocument.GetReplacementVersion(state, now), state.Document.Value
 	// The lost versions may have counted ingestion, and recorded expiries.
-	accepted.Ingestion = IngestionCounter{ResetVersion: version}
+	accepted.Ingestion, accepted.OmissionCount = IngestionCounter{ResetVersion: version}, 0
 	accepted.Expiries = []model.Expiry{model.NewUnknownExpiry(getUnknownEnd(now))}
 	return true, rootDocument.ReplaceValue(ctx, state, version, accepted)
 }

@@ -256,11 +256,14 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
 		return nil, nil, err
 	}
-	ingestedBytes, err := change.measureIngestedBytes(ctx, m)
+	ingestedBytes, hasOmission, err := change.measureIngestedBytes(ctx, m)
 	if err != nil {
 		return nil, nil, err
 	}
 	next.Ingestion.RawBytes += ingestedBytes
 	next.raiseRemovalEnd(change, m.store.environment.Now())
+	if hasOmission {
+		next.countOmission(m.store.isFeatureActive)
+	}
 	return &next, editor.replacedPages, nil
 }

@@ -21,13 +21,13 @@ const (
 
 var (
 	dayFormat = envelope.Format{Magic: "RUD", Version: 1}
-	// dayFormat2 is that of a document with a Measurement.Retained.
+	// dayFormat2 is that of a document with an account that requires it.
 	dayFormat2 = envelope.Format{Magic: "RUD", Version: 2}
 )
 
 func encodeDay(record dayRecord, version uint64) ([]byte, error) {
 	format := dayFormat
-	if slices.ContainsFunc(record.Accounts, func(a account) bool { return a.Latest.Retained.Day != 0 }) {
+	if slices.ContainsFunc(record.Accounts, func(a account) bool { return a.requiresDayFormat2() }) {
 		format = dayFormat2
 	}
 	return document.NewCBORCodec[dayRecord](format).Encode(record, version)
@@ -54,6 +54,14 @@ type account struct {
 	Counters   counters `cbor:"4,keyasint"`
 	// IsStale is set if the latest sample could not measure all bytes of the tenant.
 	IsStale bool `cbor:"5,keyasint,omitempty"`
+	// HasOmission is set if the day may lack ingested bytes that no later sample counts.
+	HasOmission bool `cbor:"6,keyasint,omitempty"`
+	// MissingBytes is the size of the counted entries that rebuilds have dropped. A later rebuild may list them again.
+	MissingBytes int64 `cbor:"7,keyasint,omitempty"`
+}
+
+func (a *account) requiresDayFormat2() bool {
+	return a.Latest.Retained.Day != 0 || a.Latest.OmissionCount != 0 || a.HasOmission || a.MissingBytes != 0
 }
 
 func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a.StartBytes) }
@@ -61,19 +69,33 @@ func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a
 func (s *Service) applyMeasurement(a *account, measurement Measurement) {
 	a.IsStale = measurement.UndecidedBytes > 0
 	if measurement.ResetVersion != a.Latest.ResetVersion {
-		growth := measurement.Recent.computeGrowth(a.Latest.Recent)
-		// A rebuild lists removed entries again, and their growth cannot be told from that of new ones.
-		if growth > 0 && s.config.getFirstIntactDay(a.Tenant) >= measurement.Recent.Day {
-			growth, a.IsStale = 0, true
-		}
-		// An earlier start, as after a longer retention, would add entries that a.Latest has not measured.
-		if previous := a.Latest.Retained; previous.Day != 0 && previous.Day <= measurement.Retained.Day {
-			growth = max(growth, measurement.Retained.computeGrowth(previous))
-		}
-		// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
-		a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - a.getIngestedBytes() - growth
+		s.applyRebuild(a, measurement)
+	} else if measurement.OmissionCount > a.Latest.OmissionCount {
+		a.HasOmission = true
 	}
 	a.Latest = measurement
+}
+
+// applyRebuild sets a.StartBytes for the restarted counter of measurement. It counts a lower bound of the bytes since a.Latest.
+func (s *Service) applyRebuild(a *account, measurement Measurement) {
+	growth := measurement.Recent.computeGrowth(a.Latest.Recent)
+	// A rebuild lists removed entries again, and their growth cannot be told from that of new ones.
+	if growth > 0 && s.config.getFirstIntactDay(a.Tenant) >= measurement.Recent.Day {
+		growth = 0
+	}
+	newBytes := growth
+	// An earlier start, as after a longer retention, would add entries that a.Latest has not measured.
+	if previous := a.Latest.Retained; previous.Day != 0 && previous.Day <= measurement.Retained.Day {
+		growth = measurement.Retained.computeGrowth(previous)
+	}
+	newBytes = max(0, max(newBytes, growth)-a.MissingBytes)
+	if s.config.allowsDayFormat2() {
+		a.HasOmission, a.MissingBytes = true, a.MissingBytes+newBytes-growth
+	} else {
+		a.IsStale = true
+	}
+	// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
+	a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - a.getIngestedBytes() - newBytes
 }
 
 // applyCounters takes the sums of all processes. Those only grow, unless an object is lost.
@@ -93,11 +115,13 @@ type dayRecord struct {
 func (r dayRecord) newSuccessor() (successor dayRecord) {
 	for _, previous := range r.Accounts {
 		latest := previous.Latest
-		if latest == (Measurement{Recent: RecentBytes{Day: latest.Recent.Day}, Retained: RecentBytes{Day: latest.Retained.Day}}) && previous.StartBytes == 0 {
+		if latest == (Measurement{Recent: RecentBytes{Day: latest.Recent.Day}, Retained: RecentBytes{Day: latest.Retained.Day}}) && previous.StartBytes == 0 &&
+			previous.MissingBytes == 0 {
 			continue
 		}
 		successor.Accounts = append(successor.Accounts, account{
 			Tenant: previous.Tenant, Latest: previous.Latest, StartBytes: previous.StartBytes + previous.getIngestedBytes(),
+			MissingBytes: previous.MissingBytes,
 		})
 	}
 	return successor

@@ -35,6 +35,8 @@ type Measurement struct {
 	Recent RecentBytes `cbor:"5,keyasint,omitempty"`
 	// Retained is like Recent, but starts after all that retentions and deletions select. It is zero unless that is earlier.
 	Retained RecentBytes `cbor:"6,keyasint,omitzero" since:"2"`
+	// OmissionCount is the result of catalog.Manifest.GetOmissionCount.
+	OmissionCount uint64 `cbor:"7,keyasint,omitempty" since:"2"`
 }
 
 // addStoredBytes adds to Recent and Retained.
@@ -113,9 +115,9 @@ func (m meter) measureTenant(ctx context.Context, includesPacks bool) (measureme
 // no entry, so each duplicate is in an unchecked one. It adds the packs among level0, which was listed before manifest was read.
 func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, level0 []quorum.ListedObject) (Measurement, error) {
 	counter := manifest.GetIngestionCounter()
-	measurement := Measurement{TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion}
+	measurement := Measurement{TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion, OmissionCount: manifest.GetOmissionCount()}
 	measurement.Recent.Day = merge.GetDay(m.Now().UnixNano())
-	if day := m.getFirstIntactDay(m.tenant) + 1; day < measurement.Recent.Day && m.Versions != nil && m.Versions.IsActive(retainedBytesFeature) {
+	if day := m.getFirstIntactDay(m.tenant) + 1; day < measurement.Recent.Day && m.allowsDayFormat2() {
 		measurement.Retained.Day = day
 	}
 	var unchecked []objectGroup

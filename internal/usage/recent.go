@@ -6,8 +6,12 @@ import (
 	"ringlog/internal/version"
 )
 
-// retainedBytesFeature is Measurement.Retained, and with it format 2 of a day's document.
+// retainedBytesFeature is format 2 of a day's document, with the fields that account.requiresDayFormat2 names.
 var retainedBytesFeature = version.Feature{Name: "the size of the retained lines in the usage", Version: 2}
+
+func (c *Config) allowsDayFormat2() bool {
+	return c.Versions != nil && c.Versions.IsActive(retainedBytesFeature)
+}
 
 // RecentBytes is the size of a manifest's entries with recent timestamps, less the duplicates that were found.
 //
@@ -46,8 +50,8 @@ func (r *RecentBytes) sumBytesSince(firstDay int64) int64 {
 	return r.TodayBytes
 }
 
-// computeGrowth compares r with previous on the days that both cover.
+// computeGrowth compares r with previous on the days that both cover. The result is negative if r has less.
 func (r *RecentBytes) computeGrowth(previous RecentBytes) int64 {
 	firstDay := max(r.Day, previous.Day) - 1
-	return max(0, r.sumBytesSince(firstDay)-previous.sumBytesSince(firstDay))
+	return r.sumBytesSince(firstDay) - previous.sumBytesSince(firstDay)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
 	"ringlog/internal/version"
 )
 
@@ -113,4 +114,41 @@ func TestRebuiltManifestKeepsTheIngestionOfLinesBeforeADeletion(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestObjectThatOneRebuildDropsAndTheNextListsCountsOnce(t *testing.T) {
+	for _, ageInDays := range []int{0, 5} {
+		c := newFakeCluster(t)
+		c.activateRetainedBytes()
+		start := c.now.UnixNano()
+		object, later := model.TimeRange{Min: c.now.AddDate(0, 0, -ageInDays).UnixNano()}, model.TimeRange{Min: start}
+		// Each sample but the first follows a rebuild. The last one is on the next day.
+		for resetVersion, sizes := range [][2]int64{{250, 0}, {0, 70}, {250, 70}} {
+			c.measurement = new(c.measureManifest(nil))
+			c.measurement.addEntries(object, sizes[0])
+			c.measurement.addEntries(later, sizes[1])
+			c.measurement.ResetVersion = uint64(resetVersion)
+			requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
+			c.now = c.now.AddDate(0, 0, resetVersion)
+		}
+		var actual int64
+		for _, row := range c.readAllRows() {
+			actual += row.IngestedBytes
+		}
+		requireEqual(t, int64(320), actual)
+	}
+}
+
+func TestOnlyTheDayOfAnOmissionOrARebuildStaysStale(t *testing.T) {
+	for _, measurement := range []Measurement{{StoredBytes: 1, OmissionCount: 1}, {StoredBytes: 1, ResetVersion: 1}} {
+		c := newFakeCluster(t)
+		c.activateRetainedBytes()
+		c.measurement = &measurement
+		for range 2 {
+			requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
+		}
+		c.advanceDays(1)
+		rows := c.readAllRows()
+		requireEqual(t, [2]bool{true, false}, [2]bool{rows[0].IsStale, rows[1].IsStale})
+	}
 }

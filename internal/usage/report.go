@@ -24,18 +24,19 @@ type Row struct {
 	RefusedBytes  int64  `json:"refused_bytes"`
 	// IsFinal is set if the row never changes again.
 	IsFinal bool `json:"final"`
-	// IsStale is set if the day's latest sample could not measure all bytes of the tenant. The missing ones count at a later sample.
+	// IsStale is set if the day's latest sample could not measure all bytes of the tenant, or if the day omits some permanently.
 	IsStale bool `json:"stale"`
 }
 
 // appendRow omits an account without any usage.
 func (r dayRecord) appendRow(rows []Row, day time.Time, a account) []Row {
-	if a.getIngestedBytes() == 0 && a.Latest.StoredBytes == 0 && a.Counters == (counters{}) && !a.IsStale {
+	isStale := a.IsStale || a.HasOmission
+	if a.getIngestedBytes() == 0 && a.Latest.StoredBytes == 0 && a.Counters == (counters{}) && !isStale {
 		return rows
 	}
 	return append(rows, Row{
 		Day: formatDay(day), Tenant: a.Tenant, IngestedBytes: a.getIngestedBytes(), StoredBytes: a.Latest.StoredBytes,
-		ScannedBytes: a.Counters.ScannedBytes, RefusedBytes: a.Counters.RefusedBytes, IsFinal: r.IsFinal, IsStale: a.IsStale,
+		ScannedBytes: a.Counters.ScannedBytes, RefusedBytes: a.Counters.RefusedBytes, IsFinal: r.IsFinal, IsStale: isStale,
 	})
 }
 

@@ -117,7 +117,8 @@ func TestEachByteCountsOnOneDay(t *testing.T) {
 		{"rebuilt manifest", &Measurement{TotalBytes: -40, ResetVersion: 9, StoredBytes: 1}, 0},
 		{"day after the rebuild", &Measurement{TotalBytes: -15, ResetVersion: 9, StoredBytes: 1}, 25},
 	} {
-		expected := Row{Day: formatDay(c.now), Tenant: "acme", IngestedBytes: test.expected, StoredBytes: 1, IsFinal: true, IsStale: test.measurement == nil}
+		expected := Row{Day: formatDay(c.now), Tenant: "acme", IngestedBytes: test.expected, StoredBytes: 1, IsFinal: true}
+		expected.IsStale = test.measurement == nil || test.name == "rebuilt manifest"
 		c.measurement = test.measurement
 		c.advanceDays(1)
 		if actual := c.readAllRows()[index]; actual != expected {
@@ -192,10 +193,10 @@ func TestFormatsMatchTheirGoldenFiles(t *testing.T) {
 	goldentest.RequireMessage[BatchResult](t, "batch_result.cbor")
 	requireGoldenDocument(t, "v1.counters", countersCodec, countersByTenant{"acme": {1, 2}})
 	requireGoldenDocument(t, "v1.day", newDayDocument(nil, "").Codec, dayRecord{IsFinal: true, Accounts: []account{
-		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}, RecentBytes{}}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
+		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}, RecentBytes{}, 0}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
 	}})
 	requireGoldenDocument(t, "v2.day", newDayDocument(nil, "").Codec, dayRecord{Accounts: []account{
-		{Tenant: "acme", Latest: Measurement{Retained: RecentBytes{1, 2, 3}}},
+		{Tenant: "acme", Latest: Measurement{Retained: RecentBytes{1, 2, 3}, OmissionCount: 4}, HasOmission: true, MissingBytes: 5},
 	}})
 }
 

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/usage"
 	"ringlog/internal/version"
@@ -58,24 +59,31 @@ func (f *usageFixture) newLines(word string, lineBytes int, ages ...time.Duratio
 	return record{billedTenant, block.AppendRecord(nil, []model.Run{run})}
 }
 
-func (f *usageFixture) measureTotalBytes() int64 {
+func (f *usageFixture) measureUsage() *usage.Measurement {
 	f.t.Helper()
 	result, err := usage.New(usage.Config{Store: f.flusher.store, Now: time.Now}).MeasureTenants(f.t.Context(), []string{billedTenant})
 	if err != nil || result.Error != "" {
 		f.t.Fatalf("the measurement has failed: %v %s", err, result.Error)
 	}
-	return result.Measurements[0].TotalBytes
+	return result.Measurements[0]
 }
 
 // requireExactUsage also checks the usage after a compaction and after a repetition of the deletions.
 func (f *usageFixture) requireExactUsage() {
 	f.t.Helper()
 	for range 2 {
-		if actual := f.measureTotalBytes(); actual != f.sentBytes {
+		if actual := f.measureUsage().TotalBytes; actual != f.sentBytes {
 			f.t.Fatalf("%d bytes are counted, expected %d", actual, f.sentBytes)
 		}
 		requireNoError(f.t, f.flusher.CompactAll(f.t.Context(), 0))
 		requireNoError(f.t, f.tryErasure(billedTenant, f.deletions))
+	}
+}
+
+func (f *usageFixture) requireOmissionCount(expected uint64) {
+	f.t.Helper()
+	if actual := f.measureUsage().OmissionCount; actual != expected {
+		f.t.Fatalf("OmissionCount is %d, expected %d", actual, expected)
 	}
 }
 
@@ -111,6 +119,7 @@ func TestResendThatIsRemovedBeforeAMergeCountsOnce(t *testing.T) {
 					f.publishRecords(old, f.newLines("old", 1, 4*time.Hour), f.newLines("new", 10, time.Hour))
 					remove(f)
 					f.requireExactUsage()
+					f.requireOmissionCount(0)
 				})
 			})
 		}
@@ -138,6 +147,7 @@ func TestLateCopyOfRemovedLinesCountsOnce(t *testing.T) {
 				f.publishRecords(old, kept)
 				remove(f)
 				f.publishRecords(old, kept)
+				f.requireOmissionCount(1)
 				f.publishRecords(old)
 				// No removal has reached this timestamp.
 				f.publishRecords(old, f.newLines("old", 3, time.Minute))
@@ -214,6 +224,7 @@ func TestDamagedResendPreventsNoDeletionAndIsNotCounted(t *testing.T) {
 		}
 		removals["tenant delete"](f)
 		f.requireExactUsage()
+		f.requireOmissionCount(1)
 	})
 }
 
@@ -225,5 +236,64 @@ func TestPurgeKeepsTheRootFormatOfTheFirstClusterVersion(t *testing.T) {
 		if header := f.readObject(catalog.ManifestKey(billedTenant))[:4]; string(header) != "RLC\x04" {
 			t.Fatalf("the root starts with %q, expected format 4", header)
 		}
+	})
+}
+
+// interceptObjectReads calls intercept before each read of a data object of billedTenant, which fails with its result.
+func (f *usageFixture) interceptObjectReads(intercept func() error) {
+	f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+		if operation != bucket.OperationPut && operation != bucket.OperationPutIf && strings.HasPrefix(key, "tenants/"+billedTenant+"/") {
+			if err := intercept(); err != nil {
+				return err
+			}
+		}
+		return apply()
+	})
+}
+
+func TestImportOfManyDaysAfterADeletionCountsOnASlowBucket(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["line filter"](f)
+		var ages []time.Duration
+		for day := 20; day > 0; day-- {
+			ages = append(ages, time.Duration(day)*24*time.Hour)
+		}
+		f.interceptObjectReads(func() error {
+			time.Sleep(11 * time.Second)
+			return nil
+		})
+		f.publishRecords(f.newLines("new", 10, ages...))
+		f.bucket.SetHook(nil)
+		f.requireExactUsage()
+		f.requireOmissionCount(0)
+	})
+}
+
+func TestPublicationThatCannotReadItsObjectsIsRepeatedAndCounts(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["line filter"](f)
+		flushed := []model.Level0Object{f.flushRecords(1, f.newLines("new", 10, 4*time.Hour, time.Minute))}
+		f.interceptObjectReads(func() error { return status.Errorf(status.Unavailable, "injected outage") })
+		_ = f.flusher.Publish(t.Context(), flushed)
+		f.bucket.SetHook(nil)
+		requireNoError(t, f.flusher.Publish(t.Context(), flushed))
+		f.requireExactUsage()
+		f.requireOmissionCount(0)
+	})
+}
+
+func TestPublicationThatCannotReadTheSettingsIsRepeatedAndCounts(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["line filter"](f)
+		flushed := []model.Level0Object{f.flushRecords(1, f.newLines("new", 10, 4*time.Hour))}
+		failing := f.newCompactorWithConfig(Config{Versions: f.versions, ReadIrrevocableDeletions: func(context.Context, string) (model.Deletions, error) {
+			return nil, status.Errorf(status.Unavailable, "injected outage")
+		}})
+		_ = failing.Publish(t.Context(), flushed)
+		requireNoError(t, f.flusher.Publish(t.Context(), flushed))
+		f.requireExactUsage()
 	})
 }

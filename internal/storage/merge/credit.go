@@ -1,12 +1,13 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"maps"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
@@ -18,17 +19,23 @@ import (
 
 // This file keeps catalog.IngestionCounter from counting an entry twice once a copy can no longer be compared with its original.
 // A commit that removes entries subtracts the duplicates among them. A later publication omits the entries that such a commit may
-// have removed. Both measure against the root that they replace, so no concurrent commit falls between them. If a measurement is
-// impossible, the credit is its upper bound.
+// have removed. Both measure against the root that they replace, so no concurrent commit falls between them. A transient error
+// fails the commit, which is repeated later. After any other, the credit is its upper bound.
 
 const (
 	// maxCreditMeasurements bounds how often one commit decodes objects, so that frequent other commits cannot starve it.
 	maxCreditMeasurements = 3
-	// publicationCreditTimeout bounds how long the filters of a tenant's deletions delay an attempt of its publication.
-	publicationCreditTimeout = 10 * time.Second
+	// maxParallelCreditScans bounds the objects that a publication reads at once. An import adds one for each of its days.
+	maxParallelCreditScans = 16
 )
 
 var errContendedManifest = errors.New("other commits keep changing the overlapping objects")
+
+// isTransientError reports whether a later commit may succeed in the measurement that has failed with err.
+func isTransientError(ctx context.Context, err error) bool {
+	code := status.GetCode(err)
+	return ctx.Err() != nil || (code == status.Unavailable || code == status.Timeout) && !catalog.IsDamage(err)
+}
 
 func logUnknownCredit(logger *slog.Logger, objects []catalog.Object, creditBytes int64, cause error) {
 	logger.Warn("the usage omits lines that may be duplicates", "tenant", objects[0].Section.Tenant, "bytes", creditBytes, "error", cause)
@@ -49,21 +56,21 @@ func (m *Merger) AccountForRemoval(change *catalog.Change, timeRange model.TimeR
 func (m *Merger) newRemovalCredit() catalog.CreditFunc {
 	counter := m.newDistinctCounter(memory.Compaction, sched.Compaction)
 	var measuredKeys []string
-	var creditBytes int64
+	var credit catalog.Credit
 	var measurementCount int
-	return func(ctx context.Context, current *catalog.Manifest, change catalog.Change) (int64, error) {
+	return func(ctx context.Context, current *catalog.Manifest, change catalog.Change) (catalog.Credit, error) {
 		neighbors, err := listNeighbors(ctx, current, change.Remove)
 		if err != nil {
-			return 0, err
+			return catalog.Credit{}, err
 		}
 		// Only the entries of change.Remove lose copies, and neighbors has all other copies of those.
 		before := selectPossibleCopies(slices.Concat(neighbors, change.Remove))
 		if len(before.unchecked) == 0 {
-			return 0, nil
+			return catalog.Credit{}, nil
 		}
 		keys := listObjectKeys(neighbors)
 		if measurementCount > 0 && slices.Equal(keys, measuredKeys) {
-			return creditBytes, nil
+			return credit, nil
 		}
 		measuredKeys, err = keys, errContendedManifest
 		var beforeBytes, afterBytes int64
@@ -74,17 +81,17 @@ func (m *Merger) newRemovalCredit() catalog.CreditFunc {
 			afterBytes, err = counter.countDuplicateBytes(ctx, selectPossibleCopies(slices.Concat(neighbors, change.Add)))
 		}
 		// Only a transient error may delay the removal. If an object is missing because the root has changed, the next attempt measures again.
-		if creditBytes = beforeBytes - afterBytes; err != nil && ctx.Err() == nil && status.GetCode(err) != status.Unavailable {
-			creditBytes = before.getMaxCredit(change)
-			logUnknownCredit(m.config.Logger, change.Remove, creditBytes, err)
-			return creditBytes, nil
+		if credit = (catalog.Credit{RawBytes: beforeBytes - afterBytes}); err != nil && !isTransientError(ctx, err) {
+			credit = before.getMaxCredit(change)
+			logUnknownCredit(m.config.Logger, change.Remove, credit.RawBytes, err)
+			return credit, nil
 		}
-		return creditBytes, err
+		return credit, err
 	}
 }
 
 // ComputeMaxRemovalCredit is the catalog.Change.MeasureCredit of a commit that removes unreadable objects.
-func ComputeMaxRemovalCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (int64, error) {
+func ComputeMaxRemovalCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (catalog.Credit, error) {
 	neighbors, err := listNeighbors(ctx, current, change.Remove)
 	return selectPossibleCopies(slices.Concat(neighbors, change.Remove)).getMaxCredit(change), err
 }
@@ -131,8 +138,9 @@ func selectPossibleCopies(objects []catalog.Object) (selected possibleCopies) {
 }
 
 // getMaxCredit bounds the duplicates that change removes from p.
-func (p possibleCopies) getMaxCredit(change catalog.Change) int64 {
-	return min(catalog.SumRawBytes(change.Remove)-catalog.SumRawBytes(change.Add), catalog.SumRawBytes(p.unchecked))
+func (p possibleCopies) getMaxCredit(change catalog.Change) catalog.Credit {
+	removedBytes := catalog.SumRawBytes(change.Remove) - catalog.SumRawBytes(change.Add)
+	return catalog.Credit{RawBytes: min(removedBytes, catalog.SumRawBytes(p.unchecked)), IsUpperBound: true}
 }
 
 // countDuplicateBytes returns the size of the entries of objects beyond one copy of each.
@@ -157,7 +165,7 @@ func (c DistinctCounter) countObjectBytes(ctx context.Context, objects, counted 
 	return rawBytes, nil
 }
 
-// NewPublicationCredit returns the catalog.Change.MeasureCredit of one commit that only adds objects. The result never fails.
+// NewPublicationCredit returns the catalog.Change.MeasureCredit of one commit that only adds objects.
 func (m *Merger) NewPublicationCredit() catalog.CreditFunc {
 	return (&publicationCredit{Merger: m}).measureCredit
 }
@@ -172,19 +180,19 @@ type publicationCredit struct {
 	selectedBytes    int64
 	scanError        error
 	measurementCount int
+	filterTime       atomic.Int64
 }
 
-func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (int64, error) {
+// measureCredit always returns an upper bound, since an entry that a deletion selects may also be new.
+func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (catalog.Credit, error) {
 	deletions, removed, lastRemovalTime := current.ListRemovals()
-	if len(deletions) == 0 && removed.IsEmpty() {
-		return 0, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, publicationCreditTimeout)
-	defer cancel()
 	overlapsRemoved := func(object catalog.Object) bool { return object.Section.TimeRange.Overlaps(removed) }
 	if p.config.ReadIrrevocableDeletions != nil && slices.ContainsFunc(change.Add, overlapsRemoved) {
 		irrevocable, err := p.config.ReadIrrevocableDeletions(ctx, change.Add[0].Section.Tenant)
 		if err != nil {
+			if isTransientError(ctx, err) {
+				return catalog.Credit{}, err
+			}
 			p.config.Logger.Warn("the usage omits the lines that may have been deleted before", "tenant", change.Add[0].Section.Tenant, "error", err)
 			irrevocable = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}
 		}
@@ -196,14 +204,14 @@ func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.
 	}
 	added := slices.DeleteFunc(slices.Clone(change.Add), func(object catalog.Object) bool { return !deletions.Overlaps(object.Section.TimeRange) })
 	if len(added) == 0 {
-		return 0, nil
+		return catalog.Credit{}, nil
 	}
 	creditBytes, err := p.countRemovedBytes(ctx, current, added, deletions)
-	if err != nil {
+	if err != nil && !isTransientError(ctx, err) {
 		logUnknownCredit(p.config.Logger, added, p.selectedBytes, err)
-		return p.selectedBytes, nil
+		creditBytes, err = p.selectedBytes, nil
 	}
-	return creditBytes, nil
+	return catalog.Credit{RawBytes: creditBytes, IsUpperBound: true}, err
 }
 
 // countRemovedBytes returns the size of the entries of added that deletions selects and current lacks. The others are duplicates,
@@ -212,6 +220,7 @@ func (p *publicationCredit) countRemovedBytes(ctx context.Context, current *cata
 ) (int64, error) {
 	counter := p.newDistinctCounter(memory.Publish, sched.Publish)
 	filtered := counter
+	filtered.filterTime = &p.filterTime
 	var err error
 	if filtered.exclusions, err = logql.CompileDeletions(deletions); err != nil {
 		p.selectedBytes = catalog.SumRawBytes(added)
@@ -242,14 +251,22 @@ func (p *publicationCredit) countRemovedBytes(ctx context.Context, current *cata
 
 // scanObjects sets p.selected, p.selectedBytes and p.scanError.
 func (p *publicationCredit) scanObjects(ctx context.Context, filtered DistinctCounter, added []catalog.Object) {
-	p.selected, p.selectedBytes, p.scanError = nil, 0, nil
-	for index, object := range added {
-		keptBytes, err := filtered.countObjectBytes(ctx, added[index:index+1], nil)
-		if keptBytes < object.Section.RawBytes {
-			p.selected, p.selectedBytes = append(p.selected, object), p.selectedBytes+object.Section.RawBytes-keptBytes
+	keptBytes, scanErrors := make([]int64, len(added)), make([]error, len(added))
+	transientError := p.environment.RunUntilError(ctx, len(added), maxParallelCreditScans, func(ctx context.Context, index int) error {
+		if p.filterTime.Load() > int64(maxFilterTime) {
+			scanErrors[index] = errSlowFilters
+			return nil
 		}
-		if err != nil {
-			p.scanError = err
+		keptBytes[index], scanErrors[index] = filtered.countObjectBytes(ctx, added[index:index+1], nil)
+		if isTransientError(ctx, scanErrors[index]) {
+			return scanErrors[index]
+		}
+		return nil
+	})
+	p.selected, p.selectedBytes, p.scanError = nil, 0, cmp.Or(transientError, cmp.Or(scanErrors...))
+	for index, object := range added {
+		if keptBytes[index] < object.Section.RawBytes {
+			p.selected, p.selectedBytes = append(p.selected, object), p.selectedBytes+object.Section.RawBytes-keptBytes[index]
 		}
 	}
 }

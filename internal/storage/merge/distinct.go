@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
@@ -17,7 +19,13 @@ const (
 	initialKeyBytes = 512 << 10
 	// distinctProbeBytes is the memory of a batch of entries and of one block of a counted section.
 	distinctProbeBytes = 2 << 20
+	// maxFilterTime bounds the compute time of one commit's scans with exclusions, since a tenant's filters can take any time.
+	maxFilterTime = 10 * time.Second
+	// maxFilterStepTime bounds the charge between two checkpoints, so that a pause of the process does not exhaust maxFilterTime.
+	maxFilterStepTime = 250 * time.Millisecond
 )
+
+var errSlowFilters = errors.New("the filters of the tenant's deletions exceed their compute time of " + maxFilterTime.String())
 
 // DistinctCounter measures the distinct entries of one tenant. Scheduler and Memory may be nil.
 type DistinctCounter struct {
@@ -29,6 +37,21 @@ type DistinctCounter struct {
 
 	// exclusions selects entries that do not count.
 	exclusions block.Exclusions
+	// filterTime is the compute time that the scans with exclusions have used, in nanoseconds.
+	filterTime *atomic.Int64
+}
+
+// newFilterCheckpoint returns the block.ScanOptions.Checkpoint of a scan in slot. It fails once c.filterTime exceeds maxFilterTime.
+func (c DistinctCounter) newFilterCheckpoint(ctx context.Context, slot *sched.Slot) func() error {
+	var chargedTime time.Duration
+	return func() error {
+		stepTime := slot.GetComputeTime() - chargedTime
+		chargedTime += stepTime
+		if c.filterTime.Add(int64(min(stepTime, maxFilterStepTime))) > int64(maxFilterTime) {
+			return errSlowFilters
+		}
+		return slot.Checkpoint(ctx)
+	}
 }
 
 // CountBytes returns the size of the distinct entries of inputs that counted lacks. counted may have level-0 sections. If one merge
@@ -84,8 +107,7 @@ func (c DistinctCounter) countWithinLimit(ctx context.Context, inputs []Input, c
 	defer slot.Release()
 	options := block.ScanOptions{TimeRange: model.AllTime, MaxKeyBytes: maxKeyBytes, Exclusions: c.exclusions}
 	if len(c.exclusions) > 0 {
-		// The filters of a tenant can take any time, also within one block.
-		options.Checkpoint = func() error { return errors.Join(ctx.Err(), slot.Checkpoint(ctx)) }
+		options.Checkpoint = c.newFilterCheckpoint(ctx, slot)
 	}
 	return countEntries(ctx, slot, c.Store, inputs, options, counted, nil)
 }
