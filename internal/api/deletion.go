@@ -23,7 +23,7 @@ func (s *server) registerDeletionRoutes() {
 	handle := func(method string, serve tenantHandler) {
 		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, s.auditTenantChanges(s.admitRead(serve)))
 	}
-	handle(http.MethodGet, s.serveDeleteRequestList)
+	handle(http.MethodGet, reauthorizeResponse(s.serveDeleteRequestList))
 	handle(http.MethodPost, s.withTenantBaseVersion(s.serveDeleteRequest))
 	handle(http.MethodPut, s.withTenantBaseVersion(s.serveDeleteRequest))
 	handle(http.MethodDelete, s.withTenantBaseVersion(s.serveDeleteCancellation))

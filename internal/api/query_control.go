@@ -7,14 +7,13 @@ import (
 	"strings"
 
 	"ringlog/internal/query/control"
-	"ringlog/internal/query/plan"
 	"ringlog/internal/tenant"
 )
 
 // newQueryHandler wraps the handler of a read request in all steps that it shares with others.
 func (s *server) newQueryHandler(serve tenantHandler) tenantHandler {
 	// scheduleResponse keeps the end of a response until the query no longer counts against max_concurrent_queries.
-	return s.admitRead(s.scheduleResponse(s.controlQuery(serve)))
+	return s.admitRead(s.scheduleResponse(s.controlQuery(reauthorizeResponse(serve))))
 }
 
 // controlQuery wraps a handler that admitRead calls. It applies the tenant's limits, and shows the request to operators.
@@ -24,10 +23,7 @@ func (s *server) controlQuery(serve tenantHandler) tenantHandler {
 		description := control.Description{
 			Tenant: tenantID, Actor: getActor(request), FormatRequest: func() string { return formatRequest(path, form) },
 		}
-		execute := func(ctx context.Context) error {
-			// A query can list its sources at any time, and so read the entries of the next owner of a deleted tenant's ID.
-			return serve(writer, request.WithContext(plan.WithResultCheck(ctx, tenant.Reauthorize)), tenantID)
-		}
+		execute := func(ctx context.Context) error { return serve(writer, request.WithContext(ctx), tenantID) }
 		return s.Queries.RunQuery(request.Context(), description, func(ctx context.Context) error {
 			if maxCount := control.GetLimits(ctx).MaxConcurrentCount; maxCount > 0 {
 				return s.Admission.RunWithinLimit(ctx, tenantID, maxCount, func(ctx context.Context) error {

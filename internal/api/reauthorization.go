@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -61,4 +63,48 @@ func (t *tenantAuthorization) authorizeRequest(access *Access, request *http.Req
 		return status.Errorf(status.PermissionDenied, "tenant %q was deleted during the request", tenantID)
 	}
 	return nil
+}
+
+// reauthorizeResponse wraps a handler that changes nothing, and ends its reads before it begins its response. Any of those reads can
+// return data of the next owner of a deleted tenant's ID, so the response is sent only if tenant.Reauthorize succeeds after them.
+func reauthorizeResponse(serve tenantHandler) tenantHandler {
+	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+		initialHeader := writer.Header().Clone()
+		reauthorize := sync.OnceValue(func() error {
+			err := tenant.Reauthorize(request.Context())
+			if err != nil {
+				clear(writer.Header())
+				maps.Copy(writer.Header(), initialHeader)
+			}
+			return err
+		})
+		err := serve(reauthorizedWriter{writer, reauthorize}, request, tenantID)
+		// These errors can quote an entry's labels, or show which rule groups exist.
+		if code := status.GetCode(err); err == nil || code == status.InvalidArgument || code == status.NotFound {
+			return cmp.Or(reauthorize(), err)
+		}
+		return err
+	}
+}
+
+// reauthorizedWriter discards the response if reauthorize fails.
+type reauthorizedWriter struct {
+	http.ResponseWriter
+	reauthorize func() error
+}
+
+// Unwrap serves http.ResponseController.
+func (w reauthorizedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w reauthorizedWriter) WriteHeader(statusCode int) {
+	if w.reauthorize() == nil {
+		w.ResponseWriter.WriteHeader(statusCode)
+	}
+}
+
+func (w reauthorizedWriter) Write(data []byte) (int, error) {
+	if err := w.reauthorize(); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
 }

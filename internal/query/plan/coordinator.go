@@ -119,13 +119,6 @@ type Request struct {
 	ResultClass memory.Class
 }
 
-type resultCheckKey struct{}
-
-// WithResultCheck returns a context for which Run calls check after the last read of its query, and fails if that does.
-func WithResultCheck(ctx context.Context, check func(context.Context) error) context.Context {
-	return context.WithValue(ctx, resultCheckKey{}, check)
-}
-
 // Run calls execute under the timeout. It calls it again, from the start, after a wait for result memory. That memory
 // stays reserved until the response to the HTTP request of ctx is sent.
 func (c *Coordinator) Run(ctx context.Context, request Request, execute func(context.Context, *Query) error) (wire.Statistics, error) {
@@ -139,11 +132,6 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 			deletions: c.GetDeletions(request.Tenant),
 		}
 		err = query.runWithRestarts(ctx, request.ResultClass, execute)
-	}
-	// The message of a client error may quote an entry's labels.
-	if check, isSet := ctx.Value(resultCheckKey{}).(func(context.Context) error); isSet && ctx.Err() == nil &&
-		(err == nil || status.GetCode(err) == status.InvalidArgument) {
-		err = cmp.Or(check(ctx), err)
 	}
 	code := http.StatusOK
 	if err != nil {
