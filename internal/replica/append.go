@@ -42,11 +42,6 @@ func (r *Replica) Append(header Header, payload []byte, done func(Vote, error)) 
 	if r.isStopping() || r.isSealed {
 		return ErrStopping
 	}
-	// A delayed append must not return flushed entries to a WAL that has been erased since.
-	if id := header.ID; (r.coveredIDs.Contains(id) || r.savedState.isPublished(id)) && !r.state.Aborted.Contains(id) {
-		done(r.GetVote(), nil)
-		return nil
-	}
 	// The vote is taken when the record becomes part of the summaries. A restarted peer therefore either finds the
 	// record in its catch-up target, or is shown as restarted by the vote (T1).
 	return r.storeRecord(header, payload, func(err error) {
@@ -60,7 +55,16 @@ func (r *Replica) Append(header Header, payload []byte, done func(Vote, error)) 
 	})
 }
 
+// storeRecord may call done before it returns.
 func (r *Replica) storeRecord(header Header, payload []byte, done func(error)) error {
+	// A delayed append or repair must not return flushed entries to a WAL that has been erased since.
+	if r.coveredIDs.Contains(header.ID) || r.savedState.isPublished(header.ID) {
+		if r.damagedIDs.Contains(header.ID) {
+			r.dropRecords(model.NewIDSet(header.ID))
+		}
+		done(nil)
+		return nil
+	}
 	err := r.environment.AppendRecord(header, payload, func(location model.WALLocation, err error) {
 		r.countPlacement(header.Placement, -1)
 		r.storingRecordCount--

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"ringlog/internal/model"
 )
 
 // A second flush of a published record would return its entries after they have expired.
@@ -47,4 +50,53 @@ func TestDelayedAppendOfAFlushedRecordWritesNothing(t *testing.T) {
 		}
 	}
 	p.requireHoldings(allRanks, 0, 0)
+}
+
+// delayedFetchEnvironment keeps the replies of Fetch for the test to deliver.
+type delayedFetchEnvironment struct {
+	*testNode
+	replies *[]func()
+}
+
+func (e delayedFetchEnvironment) Fetch(rank int, ids []model.ID, done func(Fetched)) {
+	e.testNode.Fetch(rank, ids, func(fetched Fetched) {
+		if len(fetched.Records) == 0 {
+			done(fetched)
+		} else {
+			*e.replies = append(*e.replies, func() { done(fetched) })
+		}
+	})
+}
+
+func TestDelayedRepairOfAFlushedRecordWritesNothing(t *testing.T) {
+	p := newTestPartition(t)
+	var replies []func()
+	p.nodes[2].environment = delayedFetchEnvironment{p.nodes[2], &replies}
+	p.appendRecord(0)
+	p.runFor(testPolicy.FlushAge + testPolicy.PublishAge + 2*peerTimeout)
+	p.requireHoldings(allRanks, 0, 0)
+	previousCount := p.appendCount
+	for _, deliver := range replies {
+		deliver()
+	}
+	if p.runEvents(); len(replies) == 0 || p.appendCount != previousCount {
+		t.Errorf("%d delayed replies have caused %d writes; expected a reply and no write", len(replies), p.appendCount-previousCount)
+	}
+	p.appendRecord(0)
+	replies = nil
+	if p.runFor(3 * deliveryTimeout); len(replies) == 0 {
+		t.Error("the replica has not fetched the next record")
+	}
+}
+
+func TestAbortedRecordIsNotAcknowledgedAfterItsFlush(t *testing.T) {
+	p := newTestPartition(t)
+	header := p.appendRecord(0, 1)
+	p.runFor(testPolicy.FlushAge + time.Second)
+	p.nodes[2].restoreAborts(model.NewIDSet(header.ID))
+	var result error
+	err := p.nodes[2].Append(header, nil, func(_ Vote, err error) { result = err })
+	if p.runEvents(); err != nil || !errors.Is(result, errAborted) {
+		t.Errorf("Append has returned %v and reported %v; expected nil and %v", err, result, errAborted)
+	}
 }
