@@ -23,6 +23,8 @@ const (
 	saveInterval      = time.Minute
 	// lastSaveTimeout bounds how long an outage of the bucket delays a stop.
 	lastSaveTimeout = 3 * time.Second
+	// detachedSaveTimeout bounds a save for which no caller waits.
+	detachedSaveTimeout = 10 * time.Second
 	// The unsaved entries of the operators have at most maxPendingBytes, and so have those that all tenants add between two saves
 	// of Run. One tenant has at most maxTenantPendingBytes. Further entries are only logged.
 	maxPendingBytes       = 8 << 20
@@ -127,7 +129,27 @@ func (l *Log) resetTenantQuotas() {
 }
 
 // SaveEntries returns nil once the bucket has each entry that was added before the call. Concurrent calls share their PUTs.
+//
+// The save continues for detachedSaveTimeout after ctx ends. The repetition of a canceled PUT takes more requests, and could
+// exceed the timeout of every later caller.
 func (l *Log) SaveEntries(ctx context.Context) error {
+	saveContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	result := make(chan error, 1)
+	go func() {
+		defer cancel()
+		result <- l.writePendingEntries(saveContext)
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		time.AfterFunc(detachedSaveTimeout, cancel)
+		return ctx.Err()
+	}
+}
+
+// writePendingEntries is SaveEntries, but ends with ctx.
+func (l *Log) writePendingEntries(ctx context.Context) error {
 	requiredCount := l.addedCount.Load()
 	if err := l.saveLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -155,7 +177,7 @@ func (l *Log) writeUnsavedBatches(ctx context.Context) error {
 // Run saves the entries until ctx ends, and once more then.
 func (l *Log) Run(ctx context.Context) error {
 	for wait.SleepInterruptibly(ctx, saveInterval, l.saveRequests) && wait.Sleep(ctx, operatorSaveDelay) {
-		if err := l.SaveEntries(ctx); err == nil {
+		if err := l.writePendingEntries(ctx); err == nil {
 			l.resetTenantQuotas()
 		} else if ctx.Err() == nil {
 			l.config.Logger.Warn("cannot save the audit log; the next attempt includes its entries", "error", err)
@@ -163,7 +185,7 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSaveTimeout)
 	defer cancel()
-	if err := l.SaveEntries(ctx); err != nil {
+	if err := l.writePendingEntries(ctx); err != nil {
 		l.config.Logger.Warn("the latest audit entries of this process are only in its log", "error", err)
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/require"
+	"ringlog/internal/wait"
 )
 
 func newTestLog() (*Log, *buckettest.Memory, *bytes.Buffer) {
@@ -140,4 +141,45 @@ func TestSavesDoNotRefillTheQuotaOfATenant(t *testing.T) {
 			t.Fatalf("%d entries were accepted", index)
 		}
 	}
+}
+
+func TestRunRefillsTheQuotaOfATenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, _, _ := newTestLog()
+		go func() { _ = log.Run(t.Context()) }()
+		entry := Entry{Tenant: "flood", Action: strings.Repeat("x", maxTextBytes)}
+		for isQueued := true; isQueued; {
+			isQueued = log.AddEntry(t.Context(), entry, false)
+		}
+		time.Sleep(saveInterval + 2*operatorSaveDelay)
+		require.Equal(t, true, log.AddEntry(t.Context(), entry, false))
+	})
+}
+
+func TestSaveOutlastsTheTimeoutOfItsCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, objects, _ := newTestLog()
+		objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, apply func() error) error {
+			err := apply()
+			if !wait.Sleep(ctx, 550*time.Millisecond) {
+				return ctx.Err()
+			}
+			return err
+		})
+		saveEntry := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			log.AddEntry(ctx, Entry{Tenant: "acme"}, false)
+			return log.SaveEntries(ctx)
+		}
+		// The second call times out after its PUT is applied.
+		for range 2 {
+			go func() { _ = saveEntry() }()
+			time.Sleep(50 * time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		require.NoError(t, saveEntry())
+		objects.SetHook(nil)
+		require.Equal(t, 3, len(readActions(t, log, "")))
+	})
 }
