@@ -53,3 +53,12 @@ func TestFormerBucketOfAMoveIsNoDeletionSource(t *testing.T) {
 	options.IsDeletionSourceTrusted = true
 	requireErrorIs(t, backups.restoreBackup(target, options), nil)
 }
+
+func TestExtendedAuditObjectProvesDescent(t *testing.T) {
+	earlier := Inventory{Objects: []Entry{{Key: "audit/2027-01-01/A", SHA256: "short"}}}
+	for key, expected := range map[string]bool{"audit/2027-01-01/A": true, "audit/2027-01-01/B": false} {
+		if actual := hasSharedObject(earlier, Inventory{Objects: []Entry{{Key: key, SHA256: "extended"}}}); actual != expected {
+			t.Errorf("hasSharedObject is %t for the key %s; expected %t", actual, key, expected)
+		}
+	}
+}

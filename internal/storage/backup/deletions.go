@@ -85,7 +85,11 @@ func hasSharedObject(earlier, later Inventory) bool {
 			checksums[entry.Key] = entry.SHA256
 		}
 	}
-	return slices.ContainsFunc(later.Objects, func(entry Entry) bool { return checksums[entry.Key] == entry.SHA256 })
+	return slices.ContainsFunc(later.Objects, func(entry Entry) bool {
+		// An audit object has a random key, and may have grown between two backups.
+		checksum, isShared := checksums[entry.Key]
+		return isShared && (checksum == entry.SHA256 || strings.HasPrefix(entry.Key, audit.KeyPrefix))
+	})
 }
 
 // omitPreviousOwnersRules removes from copied the rules of each tenant whose owner has changed since initial, which was read before
