@@ -145,14 +145,14 @@ func (s *alertStore) setKnown(object storedAlerts, etag bucket.ETag) {
 
 // loadChange calls apply if another writer has changed the object, and returns the changeCount that the caller's state then has.
 // After an error the caller continues with the state that it has.
-func (s *alertStore) loadChange(ctx context.Context, apply func(object storedAlerts, isFirstRead bool)) (changeCount int64, _ error) {
+func (s *alertStore) loadChange(ctx context.Context, apply func(object storedAlerts, etag bucket.ETag, isFirstRead bool)) (changeCount int64, _ error) {
 	if changeCount = s.changeCount.Load(); !s.tenant.config.CanReadBucket() {
 		s.isUnreachable.Store(true)
 		return changeCount, errNoBucket
 	}
 	err := s.runExclusively(ctx, alertStoreTimeout, func(_ context.Context, changed *storedAlerts, etag bucket.ETag) error {
 		if changeCount = s.changeCount.Load(); changed != nil {
-			apply(*changed, s.known.Load() == nil)
+			apply(*changed, etag, s.known.Load() == nil)
 			s.setKnown(*changed, etag)
 		}
 		return nil

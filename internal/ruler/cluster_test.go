@@ -279,8 +279,8 @@ func (n *testNode) askCandidate(ctx context.Context, peer model.Peer, canReadBuc
 
 func (n *testNode) notifyCandidate(ctx context.Context, peer model.Peer, tenant string) error {
 	if r := n.connect(ctx, peer); r != nil {
-		r.noteChange(tenant)
-		return nil
+		_, err := r.serveReload(ctx, tenant)
+		return err
 	}
 	return errCutOff
 }

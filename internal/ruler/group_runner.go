@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/wait"
 )
 
@@ -184,11 +185,7 @@ func (g *groupRunner) advance(ctx context.Context) {
 
 // loadAlerts takes in what another node has stored, and the copy from that node.
 func (g *groupRunner) loadAlerts(ctx context.Context) {
-	changeCount, err := g.store.loadChange(ctx, func(object storedAlerts, isFirstRead bool) {
-		if object.Time.IsZero() {
-			// A copy may be from an earlier group with the name.
-			g.store.copied.Store(nil)
-		}
+	changeCount, err := g.store.loadChange(ctx, func(object storedAlerts, etag bucket.ETag, isFirstRead bool) {
 		if object.Time.After(g.state.copyTime) {
 			g.adoptAlerts(object)
 		} else if object.Time.IsZero() && !isFirstRead {
@@ -196,8 +193,11 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 			g.state = groupState{time: g.state.time}
 			g.setAlerts(nil, g.state.time)
 		}
+		if object.Time.IsZero() {
+			g.state.initialETag = etag
+		}
 	})
-	if copied := g.store.copied.Swap(nil); copied != nil {
+	if copied := g.store.copied.Swap(nil); copied != nil && !g.isFromEarlierGroup(copied) {
 		g.adoptCopy(copied)
 	}
 	last := g.last.Load()

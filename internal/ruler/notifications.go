@@ -280,8 +280,8 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 		return nil, ctx.Err()
 	case s.isOutdated(state):
 		return nil, nil
-	case time.Since(checkTime) > callTimeout:
-		// The node was paused for long enough to be replaced.
+	case time.Since(checkTime) > callTimeout || s.laterCopy.Load() != nil:
+		// The node was paused for long enough to be replaced, or has old rules.
 		return nil, errNotEvaluating
 	case s.isAwaitingSuccessor(state, hasReadStore):
 		return nil, errNotEvaluating

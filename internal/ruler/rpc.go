@@ -77,8 +77,10 @@ func callPeer[Response, Request any](ctx context.Context, r *Ruler, peer model.P
 	return transport.CallTyped[Request, Response](ctx, r.config.Client, peer, method, request)
 }
 
-func (r *Ruler) serveReload(_ context.Context, tenant string) (struct{}, error) {
-	r.noteChange(tenant)
+func (r *Ruler) serveReload(ctx context.Context, tenant string) (struct{}, error) {
+	if r.noteChange(tenant); (*r.runners.Load())[tenant] == nil {
+		r.updateHeldRules(ctx, tenant)
+	}
 	return struct{}{}, nil
 }
 

@@ -68,14 +68,14 @@ func (g *groupRunner) retainText() {
 }
 
 // readDocument is ReadAndMark within the node's limit on the documents in progress.
-func (t *tenantRunner) readDocument(ctx context.Context, known document.Snapshot[Namespaces]) (document.Snapshot[Namespaces], error) {
-	if size := min(t.latestListing.Load().Stamps[t.tenant].Size, maxRulesBytes); size >= minLimitedDocumentBytes {
-		if err := t.documentBytes.Acquire(ctx, size); err != nil {
+func (r *Ruler) readDocument(ctx context.Context, tenant string, known document.Snapshot[Namespaces]) (document.Snapshot[Namespaces], error) {
+	if size := min(r.latestListing.Load().Stamps[tenant].Size, maxRulesBytes); size >= minLimitedDocumentBytes {
+		if err := r.documentBytes.Acquire(ctx, size); err != nil {
 			return known, err
 		}
-		defer t.documentBytes.Release(size)
+		defer r.documentBytes.Release(size)
 	}
-	return t.getRulesDocument(t.tenant).ReadAndMark(ctx, known)
+	return r.getRulesDocument(tenant).ReadAndMark(ctx, known)
 }
 
 func (n Namespaces) measureBytes() (size int64) {
@@ -95,7 +95,7 @@ func (t *tenantRunner) loadDocument(ctx context.Context) (Namespaces, error) {
 		if !t.config.CanReadBucket() {
 			return nil, 0, errNoBucket
 		}
-		current, err := t.readDocument(ctx, document.Snapshot[Namespaces]{})
+		current, err := t.readDocument(ctx, t.tenant, document.Snapshot[Namespaces]{})
 		return current.Value, current.Value.measureBytes(), err
 	})
 }

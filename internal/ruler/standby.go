@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -11,6 +12,8 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/zeebo/xxh3"
 
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
 	"ringlog/internal/version"
@@ -19,7 +22,7 @@ import (
 
 // Each candidate that does not evaluate a tenant holds a copy of the evaluator's rules and alerts. A takeover uses the rules if
 // it cannot read the bucket, and the alerts if they are later than the stored ones. An evaluator fetches copies too, if another one may
-// have replaced it for a while without storing its alerts.
+// have replaced it for a while without storing its alerts, and uses their rules if those are later than its own.
 
 var copyFeature = version.Feature{Name: "copies of rules and alerts on the other candidates", Version: 2}
 
@@ -52,8 +55,10 @@ type encodedCopy struct {
 }
 
 type tenantCopy struct {
-	DeletionID string      `json:"deletion_id"`
-	Groups     []groupCopy `json:"groups"`
+	DeletionID string `json:"deletion_id"`
+	// RulesVersion is a version of the document that is not later than Groups.
+	RulesVersion uint64      `json:"rules_version"`
+	Groups       []groupCopy `json:"groups"`
 }
 
 type groupCopy struct {
@@ -62,11 +67,14 @@ type groupCopy struct {
 	Alerts    storedAlerts `json:"alerts"`
 	// SentTime is alertStore.sentTime.
 	SentTime time.Time `json:"sent_time"`
+	// InitialETag is groupState.initialETag.
+	InitialETag bucket.ETag `json:"initial_etag"`
 }
 
 // evaluatedAlerts is the latest result of a group that rests on a successful query of any node. It is immutable.
 type evaluatedAlerts struct {
 	storedAlerts
+	initialETag bucket.ETag
 	// digest changes when needsSave would hold.
 	digest uint64
 }
@@ -76,11 +84,11 @@ func (g *groupRunner) shareState(state *groupState) {
 	if g.store.evaluated.Load() != nil && state.time.After(state.evaluatedTime) {
 		return
 	}
-	digest := state.summary.stateDigest + state.getNotificationDigest()
+	digest := state.summary.stateDigest + state.getNotificationDigest() + xxh3.HashString(string(state.initialETag))
 	if state.summary.hasPending {
 		digest += uint64(state.time.Truncate(pendingSaveInterval).Unix())
 	}
-	g.store.evaluated.Store(&evaluatedAlerts{storedAlerts{state.time, state.alerts}, digest})
+	g.store.evaluated.Store(&evaluatedAlerts{storedAlerts{state.time, state.alerts}, state.initialETag, digest})
 }
 
 // serveCopies returns a copy of the tenants of request that this node evaluates.
@@ -102,20 +110,22 @@ func (r *Ruler) serveCopies(ctx context.Context, request copyRequest) (map[strin
 }
 
 func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAddData bool) (encoded encodedCopy, isComplete bool) {
-	groups := map[*groupRunner]groupCopy{}
+	groups, rulesVersion := map[*groupRunner]groupCopy{}, t.runningVersion.Load()
+	encoded.Digest = rulesVersion
 	for _, runner := range t.getGroups() {
 		evaluated := runner.store.evaluated.Load()
 		if evaluated == nil {
 			return encoded, false
 		}
 		sentTime := *runner.store.sentTime.Load()
-		groups[runner] = groupCopy{Namespace: runner.id.namespace, Alerts: evaluated.storedAlerts, SentTime: sentTime}
+		groups[runner] = groupCopy{Namespace: runner.id.namespace, Alerts: evaluated.storedAlerts, SentTime: sentTime, InitialETag: evaluated.initialETag}
 		encoded.Digest += xxh3.HashStringSeed(runner.store.key, runner.store.writerID^runner.text.digest.Lo^evaluated.digest^uint64(sentTime.Unix())<<32)
 	}
 	if encoded.Digest == knownDigest || !mayAddData {
 		return encoded, encoded.Digest == knownDigest
 	}
-	result, loadDocument := tenantCopy{DeletionID: t.deletionID}, sync.OnceValues(func() (Namespaces, error) { return t.loadDocument(ctx) })
+	result := tenantCopy{DeletionID: t.deletionID, RulesVersion: rulesVersion}
+	loadDocument := sync.OnceValues(func() (Namespaces, error) { return t.loadDocument(ctx) })
 	for runner, item := range groups {
 		var err error
 		if item.Group, err = runner.getCompleteGroup(loadDocument); err != nil {
@@ -123,16 +133,24 @@ func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAd
 		}
 		result.Groups = append(result.Groups, item)
 	}
-	text, err := json.Marshal(result)
+	encoded.Data = result.encode()
+	return encoded, encoded.Data != nil
+}
+
+// encode returns encodedCopy.Data, or nil after an error.
+func (c tenantCopy) encode() []byte {
+	text, err := json.Marshal(c)
+	if err != nil {
+		return nil
+	}
 	// The result of Encode has the capacity of the worst case.
-	encoded.Data = slices.Clone(snappy.Encode(nil, text))
-	return encoded, err == nil
+	return slices.Clone(snappy.Encode(nil, text))
 }
 
 // decodeCopy reports false if data is absent, or from another owner of the tenant's ID.
-func (t *tenantRunner) decodeCopy(data []byte) (decoded tenantCopy, isValid bool) {
+func decodeCopy(data []byte, deletionID string) (decoded tenantCopy, isValid bool) {
 	text, err := snappy.Decode(nil, data)
-	return decoded, err == nil && json.Unmarshal(text, &decoded) == nil && decoded.DeletionID == t.deletionID
+	return decoded, err == nil && json.Unmarshal(text, &decoded) == nil && decoded.DeletionID == deletionID
 }
 
 func (c tenantCopy) getRules() Namespaces {
@@ -209,6 +227,32 @@ func (r *Ruler) updateHeldCopies(received map[string]encodedCopy) {
 	}
 }
 
+// updateHeldRules puts the stored rules of tenant into its held copy, since the evaluator may have failed before an edit. The copy keeps
+// its digest, so that it is replaced only once the evaluator has another one.
+func (r *Ruler) updateHeldRules(ctx context.Context, tenant string) {
+	if r.getHeldCopy(tenant).Data == nil || !r.config.CanReadBucket() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeDetectionTimeout)
+	defer cancel()
+	deletionID := r.config.GetLifecycle(tenant).GetTenantDeletionID()
+	current, err := r.readDocument(ctx, tenant, document.Snapshot[Namespaces]{})
+	held := r.getHeldCopy(tenant)
+	previous, isValid := decodeCopy(held.Data, deletionID)
+	if err != nil || !isValid || current.Version <= previous.RulesVersion {
+		return
+	}
+	updated := tenantCopy{DeletionID: deletionID, RulesVersion: current.Version}
+	for namespace, groups := range current.Value {
+		for _, group := range groups {
+			item := cmp.Or(previous.findGroup(groupID{namespace, group.Name}), &groupCopy{Namespace: namespace})
+			item.Group = group
+			updated.Groups = append(updated.Groups, *item)
+		}
+	}
+	r.updateHeldCopies(map[string]encodedCopy{tenant: {held.Digest, updated.encode()}})
+}
+
 // followCopies polls the other candidates until ctx ends.
 func (r *Ruler) followCopies(ctx context.Context) {
 	var position candidacy
@@ -271,11 +315,25 @@ func (r *Ruler) fetchCopies(ctx context.Context, tenantsByPeer map[model.Peer][]
 	})
 }
 
-// offerCopy makes each group in data load its alerts again.
+// offerCopy passes data to the groups or, if it has later rules, to run.
 func (t *tenantRunner) offerCopy(data []byte) {
-	decoded, isValid := t.decodeCopy(data)
+	switch decoded, isValid := decodeCopy(data, t.deletionID); {
+	case !isValid || t.getGroups() == nil:
+	case decoded.RulesVersion <= t.runningVersion.Load():
+		t.offerAlerts(decoded)
+	case t.laterCopy.Swap(&decoded) == nil:
+		// The read in progress may hang.
+		(*t.cancelRead.Load())()
+		t.reloadSignal.Notify()
+	default:
+		t.reloadSignal.Notify()
+	}
+}
+
+// offerAlerts makes each group in decoded load its alerts again.
+func (t *tenantRunner) offerAlerts(decoded tenantCopy) {
 	for id, runner := range t.getGroups() {
-		if copied := decoded.findGroup(id); isValid && copied != nil {
+		if copied := decoded.findGroup(id); copied != nil {
 			runner.store.copied.Store(copied)
 			runner.store.changeCount.Add(1)
 			runner.changeSignal.Notify()
@@ -283,9 +341,16 @@ func (t *tenantRunner) offerCopy(data []byte) {
 	}
 }
 
+// isFromEarlierGroup reports whether the stored object is that of a new group, and copied does not derive from it.
+func (g *groupRunner) isFromEarlierGroup(copied *groupCopy) bool {
+	known := g.store.known.Load()
+	return known != nil && known.etag == g.state.initialETag && known.etag != "" && known.etag != copied.InitialETag
+}
+
 // adoptCopy ignores an object that is older than one which the state has taken in, or than the alerts that a failed query has kept.
 func (g *groupRunner) adoptCopy(copied *groupCopy) {
 	object := copied.Alerts
+	g.state.initialETag = cmp.Or(g.state.initialETag, copied.InitialETag)
 	if copied.SentTime.After(g.state.predecessorTime) {
 		g.state.predecessorTime = copied.SentTime
 	}

@@ -3,9 +3,12 @@ package ruler
 import (
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	prometheusmodel "github.com/prometheus/common/model"
 
 	"ringlog/internal/memory"
 	"ringlog/internal/require"
@@ -116,4 +119,101 @@ func TestCopiesBeyondTheQuotaLoseTheLargest(t *testing.T) {
 	r.updateHeldCopies(map[string]encodedCopy{"large": {1, make([]byte, capacity)}})
 	r.updateHeldCopies(map[string]encodedCopy{"small": {2, []byte("rules")}})
 	require.Equal(t, []encodedCopy{{Digest: 1}, {2, []byte("rules")}}, []encodedCopy{r.getHeldCopy("large"), r.getHeldCopy("small")})
+}
+
+// listAlertNames returns the distinct names of the firing alerts that were received after startTime.
+func (c *testCluster) listAlertNames(startTime time.Time) (names []string) {
+	for _, item := range c.listNotifications("first.invalid") {
+		if item.isFiring() && item.time.After(startTime) {
+			names = append(names, item.Labels["alertname"])
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func TestNodeThatReturnsInAnOutageRunsTheRulesOfItsSuccessor(t *testing.T) {
+	for _, newName := range []string{"g", "other"} {
+		runCluster(t, listOnePod, func(c *testCluster) {
+			group := newTestGroup(0)
+			c.storeGroup(group)
+			time.Sleep(time.Minute)
+			c.nodes[0].pause.set(true)
+			time.Sleep(takeoverTimeout)
+			if newName != group.Name {
+				require.NoError(c.t, c.nodes[2].ruler.Load().deleteGroups(c.t.Context(), "acme", "shop", ""))
+			}
+			group.Name, group.Rules[0].Alert = newName, "Later"
+			c.storeGroup(group)
+			editTime := time.Now()
+			time.Sleep(time.Minute)
+			c.setOutage(true)
+			time.Sleep(takeoverTimeout)
+			c.nodes[0].pause.set(false)
+			for _, isOn := range []bool{true, false} {
+				c.setOutage(isOn)
+				time.Sleep(2 * alertLifetime)
+				require.Equal(c.t, []string{"Later"}, c.listAlertNames(editTime))
+				c.requireResends(editTime, resendInterval+takeoverTimeout)
+			}
+			received := slices.DeleteFunc(c.listNotifications("first.invalid"), func(item receivedNotification) bool { return item.time.Before(editTime) })
+			require.Equal(c.t, received[0].StartsAt, received[len(received)-1].StartsAt)
+		})
+	}
+}
+
+func TestEditWhileTheEvaluatorHangsSurvivesATakeoverInAnOutage(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newTestGroup(0)
+		c.storeGroup(group)
+		time.Sleep(time.Minute)
+		c.nodes[0].pause.set(true)
+		group.Rules[0].Alert = "Later"
+		editTime := time.Now()
+		var edit sync.WaitGroup
+		defer edit.Wait()
+		edit.Go(func() { c.storeGroup(group) })
+		time.Sleep(time.Second)
+		c.setOutage(true)
+		time.Sleep(alertLifetime)
+		require.Equal(c.t, []string{"Later"}, c.listAlertNames(editTime))
+	})
+}
+
+func TestFirstAlertOfAGroupSurvivesATakeoverAtTheEndOfAnOutage(t *testing.T) {
+	var pods atomic.Pointer[[]string]
+	pods.Store(&[]string{})
+	runCluster(t, func(time.Time) []string { return *pods.Load() }, func(c *testCluster) {
+		group := newTestGroup(0)
+		group.Rules[0].For = prometheusmodel.Duration(2 * alertLifetime)
+		c.storeGroup(group)
+		time.Sleep(time.Minute)
+		c.setOutage(true)
+		pods.Store(&[]string{"a"})
+		time.Sleep(3 * alertLifetime)
+		c.nodes[0].stop()
+		c.setOutage(false)
+		time.Sleep(3 * alertLifetime)
+		c.requireUnexpiredAlert("a")
+	})
+}
+
+func TestCopyOfAnEarlierGroupWithTheNameIsIgnored(t *testing.T) {
+	e := newTestEvaluator(t)
+	earlier := e.newRunner()
+	require.NoError(t, resetAlerts(t.Context(), e.ruler.config.Bucket, earlier.store.key))
+	e.evaluateUntilFiring(earlier)
+	require.NoError(t, resetAlerts(t.Context(), e.ruler.config.Bucket, earlier.store.key))
+	evaluated, recreated := earlier.store.evaluated.Load(), e.newRunner()
+	recreated.store.copied.Store(&groupCopy{Alerts: evaluated.storedAlerts, InitialETag: evaluated.initialETag})
+	require.Equal(t, "ok pending", e.evaluate(recreated, 3, "a"))
+}
+
+func TestCopyOfAnotherOwnerOfTheTenantIsIgnored(t *testing.T) {
+	e := newTestEvaluator(t)
+	runner := e.newRunner()
+	for deletionID, expected := range map[string]bool{runner.deletionID: true, "another": false} {
+		e.ruler.updateHeldCopies(map[string]encodedCopy{runner.tenant: {1, tenantCopy{DeletionID: deletionID}.encode()}})
+		require.Equal(t, expected, runner.decodeHeldCopy() != nil)
+	}
 }

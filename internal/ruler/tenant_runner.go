@@ -45,6 +45,12 @@ type tenantRunner struct {
 	// isolationTime is when EnsureCurrent has last failed.
 	isolationTime  atomic.Pointer[time.Time]
 	appliedVersion atomic.Uint64
+	// runningVersion follows appliedVersion once groups has that version.
+	runningVersion atomic.Uint64
+	// laterCopy is a copy with later rules than runningVersion, until run has applied it or read the rules. It may be nil.
+	laterCopy atomic.Pointer[tenantCopy]
+	// cancelRead ends the read of the rules that is in progress.
+	cancelRead atomic.Pointer[context.CancelFunc]
 	// nextRead is closed when a read of the rules that has not started yet has failed or is applied.
 	nextRead atomic.Pointer[chan struct{}]
 	// stop ends run and waits for it.
@@ -59,6 +65,7 @@ func newTenantRunner(r *Ruler, tenant string) *tenantRunner {
 		assignmentTime: time.Now(),
 	}
 	t.nextRead.Store(new(make(chan struct{})))
+	t.cancelRead.Store(new(context.CancelFunc(func() {})))
 	return t
 }
 
@@ -71,7 +78,7 @@ func (t *tenantRunner) checkCurrent(ctx context.Context) error {
 	hadHandedOver := t.hasHandedOver()
 	t.refreshRules(ctx)
 	err := t.detectIsolation(ctx)
-	if err == nil && (hadHandedOver || t.hasHandedOver() || !t.isActive(t.tenant) || t.hasOtherOwner()) {
+	if err == nil && (hadHandedOver || t.hasHandedOver() || !t.isActive(t.tenant) || t.hasOtherOwner() || t.laterCopy.Load() != nil) {
 		err = errNotEvaluating
 	}
 	if err != nil && ctx.Err() == nil {
@@ -138,12 +145,11 @@ func (t *tenantRunner) run(ctx context.Context) {
 	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, t.reloadSignal); {
 		done, invalidationCount := *t.nextRead.Swap(new(make(chan struct{}))), t.invalidationCount.Load()
 		readTime := time.Now()
-		current, err := t.readRulesOrCopy(ctx, known)
+		current, copied, err := t.readRulesAndCopy(ctx, known)
 		var removedKeys []string
 		if err == nil {
 			if t.readTime.IsZero() || current.Version != known.Version || current.Hash != known.Hash {
-				t.documents.Invalidate(documentKey{t.tenant, t.appliedVersion.Swap(current.Version)})
-				removedKeys = t.applyRules(ctx, current, current.Version > known.Version+1)
+				removedKeys = t.applyRules(ctx, current, copied)
 			}
 			// The runners keep the texts that fit.
 			current.Value = nil
@@ -152,6 +158,15 @@ func (t *tenantRunner) run(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			t.config.Logger.Warn("cannot read the rules", "tenant", t.tenant, "error", err)
 			delay = backoff.NextWithJitter()
+			if copied != nil && !document.IsDamage(err) && (t.getGroups() == nil || copied.RulesVersion > t.runningVersion.Load()) {
+				t.invalidateRules()
+				t.applyRules(ctx, document.Snapshot[Namespaces]{Value: copied.getRules(), Version: copied.RulesVersion}, copied)
+				known = document.Snapshot[Namespaces]{Version: copied.RulesVersion}
+			}
+		}
+		if copied != nil && t.laterCopy.Load() == copied {
+			t.offerAlerts(*copied)
+			t.laterCopy.CompareAndSwap(copied, nil)
 		}
 		if err == nil || document.IsDamage(err) {
 			t.verifiedCount.Store(invalidationCount)
@@ -168,35 +183,44 @@ func (t *tenantRunner) run(ctx context.Context) {
 	}
 }
 
-// readRulesOrCopy is readDocument. If that fails at the start, it starts the groups of the held copy before it returns the error.
-func (t *tenantRunner) readRulesOrCopy(ctx context.Context, known document.Snapshot[Namespaces]) (current document.Snapshot[Namespaces], err error) {
-	if t.getGroups() != nil || t.getHeldCopy(t.tenant).Data == nil {
-		return t.readDocument(ctx, known)
+// readRulesAndCopy is readDocument. It also returns the held copy at the start, and laterCopy afterwards. If there is one, the read is bounded.
+func (t *tenantRunner) readRulesAndCopy(ctx context.Context, known document.Snapshot[Namespaces],
+) (_ document.Snapshot[Namespaces], copied *tenantCopy, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t.cancelRead.Store(&cancel)
+	if copied = t.laterCopy.Load(); t.getGroups() == nil {
+		copied = t.decodeHeldCopy()
 	}
-	if err = errNoBucket; t.config.CanReadBucket() {
-		readCtx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
-		defer cancel()
-		current, err = t.readDocument(readCtx, known)
-	}
-	if err != nil && !document.IsDamage(err) && ctx.Err() == nil {
-		if held, isValid := t.decodeCopy(t.getHeldCopy(t.tenant).Data); isValid {
-			t.invalidateRules()
-			t.applyRules(ctx, document.Snapshot[Namespaces]{Value: held.getRules()}, false)
+	if copied != nil {
+		if !t.config.CanReadBucket() {
+			return known, copied, errNoBucket
 		}
+		defer time.AfterFunc(alertStoreTimeout, cancel).Stop()
 	}
-	return current, err
+	current, err := t.readDocument(ctx, t.tenant, known)
+	if t.getGroups() == nil {
+		// A later one may have arrived during the read.
+		return current, t.decodeHeldCopy(), err
+	}
+	return current, t.laterCopy.Load(), err
 }
 
-// applyRules returns the keys of the alerts of the groups that it has removed.
-func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot[Namespaces], hasSkippedVersion bool) (removedKeys []string) {
+// decodeHeldCopy returns nil without a valid copy.
+func (t *tenantRunner) decodeHeldCopy() *tenantCopy {
+	if decoded, isValid := decodeCopy(t.getHeldCopy(t.tenant).Data, t.deletionID); isValid {
+		return &decoded
+	}
+	return nil
+}
+
+// applyRules returns the keys of the alerts of the groups that it has removed. A new group takes its alerts from copied, unless that is nil.
+func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot[Namespaces], copied *tenantCopy) (removedKeys []string) {
+	t.documents.Invalidate(documentKey{t.tenant, t.appliedVersion.Swap(current.Version)})
+	hasSkippedVersion := current.Version > t.runningVersion.Load()+1
 	removed := maps.Clone(t.getGroups())
 	groups := map[groupID]*groupRunner{}
-	var held tenantCopy
-	if removed == nil {
-		if decoded, isValid := t.decodeCopy(t.getHeldCopy(t.tenant).Data); isValid {
-			held = decoded
-		}
-	}
+	held := cmp.Or(copied, &tenantCopy{})
 	for namespace, namespaceGroups := range current.Value {
 		for _, group := range namespaceGroups {
 			id := groupID{namespace, group.Name}
@@ -209,6 +233,7 @@ func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot
 		}
 	}
 	t.groups.Store(&groups)
+	t.runningVersion.Store(current.Version)
 	if slices.ContainsFunc(slices.Collect(maps.Values(groups)), func(runner *groupRunner) bool { return !runner.text.isResident }) {
 		t.documents.Set(documentKey{t.tenant, current.Version}, current.Value, current.Value.measureBytes())
 	}

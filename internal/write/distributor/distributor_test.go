@@ -25,6 +25,7 @@ import (
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 	"ringlog/internal/write/admission"
 )
 
@@ -338,4 +339,20 @@ func TestTenantMetricsAreBoundedAndExpire(t *testing.T) {
 	checkEqual(t, true, bytes.Contains(exposition, []byte(`{outcome="accepted",tenant="acme"} 300`+"\n")))
 	node.removeIdleTenants(time.Now().Add(2 * tenantIdleTimeout))
 	checkEqual(t, 0, len(node.listTenants()))
+}
+
+func TestPushWithADefaultTimestampIsForwardedOnlyFromClusterVersion2(t *testing.T) {
+	c := startCluster(t, 12)
+	nonMember := c.getNonMember()
+	nonMember.forwardHedgeDelay = time.Minute // No hedge on a slow machine.
+	mapping, err := push.ParseMapping(push.SplunkRaw, "", fmt.Sprintf("label=service_name=web&time=%d", time.Now().Unix()))
+	checkNoError(t, err)
+	for index, expected := range []*testNode{nonMember, c.listTargets(nonMember)[0]} {
+		c.setClusterVersion(version.Cluster(1 + index))
+		request := newRequest([]byte("line"))
+		request.Format, request.Mapping = push.SplunkRaw, mapping
+		_, err := nonMember.Push(t.Context(), request)
+		checkNoError(t, err)
+		checkEqual(t, expected.config.NodeID, c.getStored()[index].node)
+	}
 }
