@@ -1,12 +1,18 @@
 package test
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
+	"ringlog/internal/ring"
 )
 
 // The lost page has a deletion that ends before the line "unflushed". The manifest still has the full cutoff.
@@ -74,4 +80,53 @@ func repairLostPages(t *testing.T, cluster testCluster) {
 	}
 	cluster.runAdmin(t, "repair-settings", "--confirm", "--bucket", cluster.BucketURL, "--bucket-credentials-file", cluster.CredentialsFile).requireExit(0)
 	cluster.runAdmin(t, "tenant", "apply-retention", "--confirm").requireExit(0)
+}
+
+func TestRebuiltRingFlushesABackfillWithoutAFlushOfTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--flush-interval=10m"}})
+	client := cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "dev"}, baseTime.Add(-48*time.Hour), "expired"))
+	cluster.runAdmin(t, "tenant", "set", "acme", `retention_stream=[{selector: '{app="dev"}', period: 24h}]`, "--confirm").requireExit(0)
+	cluster.compact(t, 0)
+	client.push(newStream(labels{"app": "a"}, baseTime.Add(-72*time.Hour), "backfill"))
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	requireNoError(t, cluster.openBucket(t).Delete(t.Context(), ring.Key))
+	cluster.runAdmin(t, "repair-ring", "--confirm", "--bucket", cluster.BucketURL, "--bucket-credentials-file", cluster.CredentialsFile).requireExit(0)
+	restartProcesses(t, cluster.Nodes...)
+	waitUntil(t, "a search succeeds", func() bool {
+		return client.get("query_range", `query={app="a"}`, "since=20d").statusCode == http.StatusOK
+	})
+	requireEqual(t, []string{"backfill"}, client.queryLines(`{app="a"}`, "since=20d"))
+	for _, node := range cluster.Nodes {
+		requireEqual(t, false, strings.Contains(node.ReadLogTail(1000), "cutoff of an expiry"))
+	}
+}
+
+// The upload of a paused replica is a second level-0 object with the records that another replica has flushed.
+func TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--publish-interval=1h"}})
+	client, store := cluster.getClient(t, 0, "acme"), cluster.openBucket(t)
+	client.push(newStream(labels{"app": "a"}, baseTime.Add(-10*24*time.Hour), "expired"))
+	cluster.flush(t)
+	key := listKeys(t, store, "level0/")[0]
+	data, _, err := store.Get(t.Context(), key, "")
+	requireNoError(t, err)
+	cluster.runAdmin(t, "tenant", "set", "acme", "retention=7d", "--confirm").requireExit(0)
+	cluster.compact(t, 0)
+	requireEqual(t, int64(0), cluster.verifyBucket(t).StoredEntries)
+	partition, id, _ := catalog.ParseLevel0Key(key)
+	id.Sequence += 1000
+	requireNoError(t, store.Put(t.Context(), catalog.Level0Key(partition, id), data))
+	cluster.runAdmin(t, "tenant", "set", "acme", "retention=30d").requireExit(0)
+	cluster.compact(t, 0)
+	knownbug.Expect(t, "A longer retention can return a copy of expired lines", func() error {
+		if lines := client.queryLines(`{app="a"}`, "since=20d"); len(lines) > 0 {
+			return fmt.Errorf("the search returns %q", lines)
+		}
+		return nil
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
 	"ringlog/internal/localcluster"
 )
 
@@ -54,8 +55,14 @@ func TestLateCopyIsHiddenOnlyByARecordOfItsExpiry(t *testing.T) {
 				expectedExit = 1 // The retention applies, but its fence fails.
 			}
 			cluster.runAdmin(t, "tenant", "unset", tenant, "retention").requireExit(expectedExit)
-			restoreObjects()
-			rebuildManifest(t, tenant)
+			// The fence of the longer retention also runs in the background, and deletes the copy unless a manifest lists it.
+			waitUntil(t, "the manifest lists the copy", func() bool {
+				restoreObjects()
+				rebuildManifest(t, tenant)
+				manifest, err := catalog.NewStore(catalog.Config{Bucket: store}).ReadManifest(t.Context(), tenant)
+				requireNoError(t, err)
+				return manifest.GetTimeRange().Contains(oldTime.UnixNano())
+			})
 			if tenant == "rebuilt" {
 				requireLines("retained")
 			} else {

@@ -37,7 +37,13 @@ func (r *root) addExpiries(change Change, settingsVersion uint64, now time.Time)
 		lastTimestamp := lastRemoved
 		r.Expiries = slices.Clone(r.Expiries)
 		if index := slices.IndexFunc(r.Expiries, func(other model.Expiry) bool { return other.Deletion.HasSameSelectors(expired) }); index >= 0 {
-			lastTimestamp = max(lastTimestamp, r.Expiries[index].Deletion.TimeRange.Max)
+			previous := r.Expiries[index]
+			lastTimestamp = max(lastTimestamp, previous.Deletion.TimeRange.Max)
+			// A pass with an earlier cutoff can commit later. But after a longer retention, or clocks that were ahead, the previous
+			// range may have unexpired entries.
+			if previous.SettingsVersion == settingsVersion && previous.Deletion.ArrivalEnd <= expired.ArrivalEnd {
+				expired.TimeRange.Max = max(expired.TimeRange.Max, previous.Deletion.TimeRange.Max)
+			}
 			r.Expiries = slices.Delete(r.Expiries, index, index+1)
 		}
 		expired.TimeRange.Max = min(expired.TimeRange.Max, lastTimestamp)

@@ -48,3 +48,22 @@ func TestTenantWithoutRootAndMarkerHasAnUnknownExpiry(t *testing.T) {
 		t.Fatalf("the expiries are %v with the error %v; expected %v", actual, err, expected)
 	}
 }
+
+func TestLaterCommitLowersACutoffOnlyAfterAChangeOfTheSettingsOrTheClock(t *testing.T) {
+	for _, testCase := range []struct {
+		settingsVersion         uint64
+		seconds, expectedCutoff int64
+	}{{1, 1001, 200}, {2, 1001, 100}, {1, 999, 100}} {
+		var r root
+		addExpiry := func(cutoff int64, settingsVersion uint64, seconds int64) {
+			change := Change{Remove: make([]Object, 1), Expired: model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.TimeRange{Max: cutoff}}}}
+			change.Remove[0].Section.TimeRange.Max = cutoff
+			r.addExpiries(change, settingsVersion, time.Unix(seconds, 0))
+		}
+		addExpiry(200, 1, 1000)
+		addExpiry(100, testCase.settingsVersion, testCase.seconds)
+		if len(r.Expiries) != 1 || r.Expiries[0].Deletion.TimeRange.Max != testCase.expectedCutoff {
+			t.Errorf("%+v: the expiries are %+v", testCase, r.Expiries)
+		}
+	}
+}

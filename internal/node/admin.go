@@ -35,7 +35,7 @@ func (s *services) registerIngesterMethods(server *transport.Server) {
 		}
 		return nil, s.ingester.Publish(ctx)
 	})
-	server.Handle(transport.MethodFlush, func(ctx context.Context, _ []byte) ([]byte, error) {
+	server.Handle(transport.MethodFlush, func(ctx context.Context, request []byte) ([]byte, error) {
 		if err := s.checkLocalFault(); err != nil {
 			return nil, err
 		}
@@ -43,7 +43,11 @@ func (s *services) registerIngesterMethods(server *transport.Server) {
 			return nil, errCatchingUp
 		}
 		response := s.newInSyncResponse()
-		if err := s.ingester.Flush(ctx); err != nil {
+		flush := s.ingester.Flush
+		if string(request) == listedFlushRequest {
+			flush = s.ingester.FlushListedPartitions
+		}
+		if err := flush(ctx); err != nil {
 			return nil, err
 		}
 		return transport.Marshal(response)
@@ -108,7 +112,8 @@ func (s *services) FlushCluster(ctx context.Context) (admin.FlushResult, error) 
 
 // flushReplicas succeeds if a quorum of each partition flushes. A rebuilt ring does not name the partitions that absent nodes hold.
 func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin.FlushResult, error) {
-	responses, failures := broadcast.CallReplicas(ctx, s.client, current, transport.MethodFlush)
+	request, _ := ctx.Value(flushRequestKey{}).([]byte)
+	responses, failures := broadcast.CallReplicas(ctx, s.client, current, transport.MethodFlush, request)
 	result := admin.FlushResult{FlushedNodeCount: len(responses), SkippedNodes: map[model.NodeID]string{}}
 	for id, err := range failures {
 		result.SkippedNodes[id] = err.Error()

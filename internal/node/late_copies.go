@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/replica"
 	"ringlog/internal/tenant"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -19,8 +20,24 @@ const (
 	startPollInterval = 100 * time.Millisecond
 )
 
+var listedFlushFeature = version.Feature{Name: "a flush of only the listed partitions", Version: 2}
+
+// listedFlushRequest is the payload of a transport.MethodFlush that does not wait for the partitions that the ring no longer lists.
+const listedFlushRequest = "listed"
+
+// flushRequestKey is the context key of the payload of transport.MethodFlush, a []byte.
+type flushRequestKey struct{}
+
 // hideLateCopies only logs a failure of tenant.Registry.HideLateCopies, since the caller may have the only copy of unexpired entries.
 func (s *services) hideLateCopies(ctx context.Context, tenantIDs []string) {
+	// A rebuilt ring lists none of the earlier partitions, and no flush of the cluster succeeds before their records are published.
+	if current := s.rings.Current(); current != nil && current.Recovering {
+		return
+	}
+	if s.versions.IsActive(listedFlushFeature) {
+		// The flush of a retired partition may be waiting for this call, or for that of another node.
+		ctx = context.WithValue(ctx, flushRequestKey{}, []byte(listedFlushRequest))
+	}
 	ctx, cancel := context.WithTimeout(ctx, lateCopyTimeout)
 	defer cancel()
 	err := s.tenants.HideLateCopies(ctx, tenantIDs)

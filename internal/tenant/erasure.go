@@ -181,7 +181,7 @@ var earlierRetentionFeature = version.Feature{Name: "the earlier retention of a 
 
 // getRequestRetention returns the longest retention of tenant without a suspension, or 0 if none is recorded.
 func (c *registryContent) getRequestRetention(tenant string) Duration {
-	if c.getOverrides(tenant).Retention == 0 && len(c.getRecordedRetentions()) == 0 {
+	if c.getOverrides(tenant).Retention == 0 && (len(c.getRecordedRetentions()) == 0 || c.getUnsuspendedRetention(tenant) == placeholderRetention) {
 		return 0
 	}
 	return max(c.getUnsuspendedRetention(tenant), c.getOverrides(tenant).StreamRetention.longestPeriod)

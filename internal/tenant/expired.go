@@ -38,7 +38,7 @@ type expiredEntries struct {
 	// Deletions is in ascending order of ArrivalEnd.
 	Deletions model.Deletions `json:"deletions,omitempty"`
 	// Unchecked follows Deletions in that order. It is explained in expiry_repair.go.
-	Unchecked model.Deletions `json:"unchecked,omitempty"`
+	Unchecked model.Deletions `json:"-"`
 	// MinVersion is the least model.Expiry.SettingsVersion that may still become a deletion. A longer retention has followed each
 	// earlier expiry, so its range may have unexpired entries.
 	MinVersion uint64 `json:"min_version"`
@@ -59,8 +59,16 @@ func (r *Registry) GetExpiryDeletions(tenant string) model.Deletions {
 	return append(slices.Clip(expired.Deletions), expired.Unchecked...)
 }
 
-// appendDeletion raises the ArrivalEnd of added to keep the order of e.Deletions, which it replaces.
+// appendDeletion raises the ArrivalEnd of added to keep the order of e.Deletions, which it replaces. If HideLateCopies has added the
+// same expiry, that deletion keeps its ArrivalEnd: the identity of an import depends on it, and a repair restores it from the manifest.
 func (e *expiredEntries) appendDeletion(added model.Deletion) {
+	if index := slices.IndexFunc(e.Deletions, func(earlier model.Deletion) bool {
+		return earlier.HasSameSelectors(added) && earlier.ArrivalEnd == added.ArrivalEnd
+	}); index >= 0 {
+		e.Deletions = slices.Clone(e.Deletions)
+		e.Deletions[index].TimeRange = e.Deletions[index].TimeRange.Union(added.TimeRange)
+		return
+	}
 	added.ArrivalEnd = max(added.ArrivalEnd, e.Deletions.GetLastArrivalEnd()+1)
 	e.Deletions = append(slices.DeleteFunc(slices.Clone(e.Deletions), func(earlier model.Deletion) bool {
 		return earlier.HasSameSelectors(added) && added.TimeRange.ContainsRange(earlier.TimeRange)

@@ -188,7 +188,7 @@ func TestDeletionThatPrecedesALateCopyOutlastsALongerRetention(t *testing.T) {
 	s.StoredEntries.FindHarmlessCutoff = func(context.Context, string, model.Deletion) (int64, error) { return 49, nil }
 	requireNoError(t, s.HideLateCopies(t.Context(), []string{"acme"}))
 	checkEqual(t, version, s.GetVersion())
-	s.lengthenAndCheck(t, recorded, newExpiryDeletion(49, 1001))
+	s.lengthenAndCheck(t, recorded)
 }
 
 // The range of the expiry may have imports that are not exempt from its deletion.
@@ -199,4 +199,19 @@ func TestLateCopyAddsNoDeletionAfterAConcurrentLongerRetention(t *testing.T) {
 	s.StoredEntries.Publish = func(context.Context) error { return setAcmeRetention(newTestStore(t, s.bucket, ""), 2*time.Hour) }
 	requireNoError(t, s.HideLateCopies(t.Context(), []string{"acme"}))
 	checkEqual(t, 0, len(s.GetExpiryDeletions("acme")))
+}
+
+// A repair restores the ArrivalEnd of the manifest, and the identity of a resent import depends on it.
+func TestLongerRetentionKeepsTheArrivalEndOfADeletionForLateCopies(t *testing.T) {
+	for _, cutoffs := range [][2]int64{{100, 100}, {49, 100}} {
+		s, searchCount := newExpiryStore(t), 0
+		s.recordExpiry(newExpiryDeletion(100, 1000))
+		s.readExpiries = newAcmeExpiryReader(s.expiries...)
+		s.StoredEntries.FindHarmlessCutoff = func(context.Context, string, model.Deletion) (int64, error) {
+			searchCount++
+			return cutoffs[searchCount-1], nil
+		}
+		requireNoError(t, s.HideLateCopies(t.Context(), []string{"acme"}))
+		s.lengthenAndCheck(t, newExpiryDeletion(100, 1000))
+	}
 }

@@ -2,12 +2,13 @@ package tenant
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -15,13 +16,44 @@ import (
 // entries that are unpublished since before an expiry. So its deletions are expiredEntries.Unchecked: pushes are exempted from them,
 // but they hide and remove nothing until a node has published all entries and repeated the search.
 
-var uncheckedDeletionFeature = version.Feature{Name: "the unchecked deletions of a repair", Version: 2}
+// uncheckedRangeMin is the TimeRange.Min of an unchecked deletion in the stored list of deletions. For a node of the previous release,
+// that range is empty, so the format needs no new field.
+const uncheckedRangeMin = math.MaxInt64
+
+// storedExpiredEntries is expiredEntries without its methods.
+type storedExpiredEntries expiredEntries
+
+// MarshalJSON implements json.Marshaler.
+func (e expiredEntries) MarshalJSON() ([]byte, error) {
+	e.Deletions = slices.Clip(e.Deletions)
+	for _, deletion := range e.Unchecked {
+		deletion.TimeRange.Min = uncheckedRangeMin
+		e.Deletions = append(e.Deletions, deletion)
+	}
+	return json.Marshal(storedExpiredEntries(e))
+}
+
+// UnmarshalJSON implements json.Unmarshaler. Like appendDeletion, it drops the unchecked deletions that precede a checked one.
+func (e *expiredEntries) UnmarshalJSON(data []byte) error {
+	var stored storedExpiredEntries
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	*e = expiredEntries(stored)
+	e.Deletions = nil
+	for _, deletion := range stored.Deletions {
+		if deletion.TimeRange.Min == uncheckedRangeMin {
+			deletion.TimeRange.Min = model.AllTime.Min
+			e.Unchecked = append(e.Unchecked, deletion)
+		} else {
+			e.Deletions, e.Unchecked = append(e.Deletions, deletion), nil
+		}
+	}
+	return nil
+}
 
 // addUncheckedDeletions is addExpiryDeletions for a repair.
-func (r *Registry) addUncheckedDeletions(t *transaction, tenant string, expiries []model.Expiry, deletions model.Deletions) {
-	if len(deletions) > 0 && !r.IsFeatureActive(uncheckedDeletionFeature) {
-		deletions = nil
-	}
+func (t *transaction) addUncheckedDeletions(tenant string, expiries []model.Expiry, deletions model.Deletions) {
 	checked := t.getExpiredEntries(tenant).Deletions
 	// The imports since a lost deletion are exempt only from the recorded ArrivalEnd.
 	t.addExpiryDeletions(tenant, expiries, deletions, time.Time{})

@@ -35,3 +35,15 @@ func TestDeleteRequestOutlastsATemporaryShorterRetention(t *testing.T) {
 		})
 	}
 }
+
+func TestPlaceholderRetentionOfACopyDoesNotExtendADeleteRequest(t *testing.T) {
+	store := newTestStore(t, buckettest.NewMemory(), "")
+	store.IsFeatureActive = isAnyFeatureActive
+	_, err := store.SuspendUnrecordedRetentions(t.Context())
+	requireNoError(t, err)
+	addOpenEndedRequest(t, store, 0)
+	requireNoError(t, store.FinishErasure(t.Context(), startErasure(t, store, 2*defaultCancelPeriod)))
+	requireNoError(t, store.ApplyRetentions(t.Context(), true))
+	requireNoError(t, store.RemoveExpiredRequests(t.Context(), "acme", requestTime.AddDate(0, 0, 32)))
+	checkEqual(t, 0, len(store.GetLifecycle("acme").DeleteRequests))
+}

@@ -123,7 +123,7 @@ func (r *Registry) keepExpiriesInRepair(ctx context.Context, t *transaction, ver
 				_, isUnknown := expiry.GetUnknownEnd()
 				return isUnknown
 			})
-			r.addUncheckedDeletions(t, tenant, recorded, deletions[tenant])
+			t.addUncheckedDeletions(tenant, recorded, deletions[tenant])
 		}
 	}
 	t.root.Value.MinExpiryVersion = version + 1
@@ -199,18 +199,18 @@ func (r *Registry) CompleteCopy(ctx context.Context) error {
 	return r.commitRepair(ctx, t, stored.ETag, max(version, stored.Version))
 }
 
-// SuspendUnrecordedRetentions records an unlimited retention in a copy of a bucket, unless the copy records the files of all nodes of
+// SuspendUnrecordedRetentions records placeholderRetention in a copy of a bucket, unless the copy records the files of all nodes of
 // the original. The nodes of the copy may have other files, which cannot shorten that before ApplyRetentions. The overrides apply as they
 // do in the original. It reports whether the files do not apply.
 func (r *Registry) SuspendUnrecordedRetentions(ctx context.Context) (isSuspended bool, err error) {
-	unlimited := retentionTable{defaultTenantKey: unlimitedRetention}
+	placeholder := retentionTable{defaultTenantKey: placeholderRetention}
 	err = r.update(ctx, func(t *transaction) error {
 		suspension := t.root.Value.Suspension
 		if suspension == suspendedByUpgrade || suspension == "" && len(t.getRecordedRetentions()) == 0 {
 			edited := t.editPage(retentionPageIndex)
-			edited.Retentions, edited.ProposedRetentions, t.root.Value.Suspension = unlimited, nil, ""
+			edited.Retentions, edited.ProposedRetentions, t.root.Value.Suspension = placeholder, nil, ""
 		}
-		isSuspended = suspension != "" || maps.Equal(t.getRecordedRetentions(), unlimited)
+		isSuspended = suspension != "" || maps.Equal(t.getRecordedRetentions(), placeholder)
 		return nil
 	})
 	return isSuspended, err

@@ -214,7 +214,7 @@ func TestCopyWithoutRecordedRetentionsExpiresNothingUntilTheyAreApplied(t *testi
 			}
 			restored := startStore(t, objects, "")
 			time.Sleep(time.Minute)
-			checkRetentions(t, map[string]string{"other": "200y"}, restored)
+			checkRetentions(t, map[string]string{"other": "199y"}, restored)
 			requireError(t, restored.ApplyRetentions(t.Context(), false), status.Conflict, "--confirm")
 			requireNoError(t, restored.ApplyRetentions(t.Context(), true))
 			checkRetentions(t, map[string]string{"other": "30d"}, restored)

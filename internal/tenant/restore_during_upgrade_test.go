@@ -23,7 +23,7 @@ func TestCopyDuringAnUpgradeKeepsItsRetentionOverrides(t *testing.T) {
 		checkEqual(t, true, isSuspended)
 		restored := startStore(t, objects, "")
 		time.Sleep(time.Minute)
-		checkRetentions(t, expected, restored)
+		checkRetentions(t, map[string]string{"acme": "1y", "other": "199y"}, restored)
 		requireNoError(t, restored.ApplyRetentions(t.Context(), true))
 		checkRetentions(t, map[string]string{"acme": "1y", "other": "30d"}, restored)
 	})

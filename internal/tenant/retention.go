@@ -23,6 +23,9 @@ import (
 // unlimitedRetention reaches back before the earliest valid timestamp.
 const unlimitedRetention = Duration(200 * 365 * 24 * time.Hour)
 
+// placeholderRetention is unlimited too, and stands for the unknown retentions of a restored copy. A file may have unlimitedRetention.
+const placeholderRetention = Duration(199 * 365 * 24 * time.Hour)
+
 // suspension is the reason why the recorded retentions may be too short, and therefore do not apply.
 type suspension string
 

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -72,7 +73,6 @@ func TestRepairKeepsTheDeletionsOfExpiriesAndAddsRecordedOnes(t *testing.T) {
 	s.recordExpiry(second)
 	requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
 	repairer := NewRegistry(s.bucket)
-	repairer.IsFeatureActive = isAnyFeatureActive
 	repairer.SetExpiryReader(newAcmeExpiryReader(model.NewUnknownExpiry(model.UnboundedEnd), s.expiries[0]), newEmptyStoredEntries())
 	requireNoError(t, repairer.RepairSettings(t.Context(), true))
 	checkEqual(t, model.Deletions{first, second}, repairer.GetExpiryDeletions("acme"))
@@ -83,7 +83,6 @@ func TestRepairAddsNoDeletionIfTheSearchOfStoredEntriesFails(t *testing.T) {
 	s.recordExpiry(newExpiryDeletion(100, 1000))
 	requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
 	repairer := NewRegistry(s.bucket)
-	repairer.IsFeatureActive = isAnyFeatureActive
 	repairer.SetExpiryReader(newAcmeExpiryReader(s.expiries...), StoredEntries{
 		FindHarmlessCutoff: func(context.Context, string, model.Deletion) (int64, error) { return 0, os.ErrNotExist },
 	})
@@ -98,7 +97,6 @@ func TestRepairOfAPageStopsExpiriesWhileItReadsThem(t *testing.T) {
 		s.lengthenAndCheck(t, expected)
 		requireNoError(t, s.bucket.Delete(t.Context(), s.content.Load().root.Value.Pages[getPageIndex("acme")].Key))
 		repairer := NewRegistry(s.bucket)
-		repairer.IsFeatureActive = isAnyFeatureActive
 		repairer.SetExpiryReader(func(ctx context.Context, _ []string, _ func(string) bool) (map[string][]model.Expiry, error) {
 			_, err := s.ReadRetention(ctx, "acme")
 			requireError(t, err, status.Unavailable, "unfinished")
@@ -117,7 +115,6 @@ func TestDeletionOfARepairAppliesOnlyAfterAPublicationAndASearch(t *testing.T) {
 		s.recordExpiry(recorded)
 		requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
 		repairer := NewRegistry(s.bucket)
-		repairer.IsFeatureActive = isAnyFeatureActive
 		repairer.SetExpiryReader(newAcmeExpiryReader(s.expiries...), newEmptyStoredEntries())
 		requireNoError(t, repairer.RepairSettings(t.Context(), true))
 
@@ -140,4 +137,24 @@ func TestDeletionOfARepairAppliesOnlyAfterAPublicationAndASearch(t *testing.T) {
 		expected := model.Deletions{newExpiryDeletion(49, 1000)}
 		checkEqual(t, []model.Deletions{expected, expected}, []model.Deletions{s.GetDeletions("acme", time.Now), s.GetExpiryDeletions("acme")})
 	})
+}
+
+func TestUncheckedDeletionIsStoredAsAnEmptyRangeForThePreviousRelease(t *testing.T) {
+	checked, unchecked := newExpiryDeletion(100, 1000), newExpiryDeletion(200, 2000)
+	expected := expiredEntries{Deletions: model.Deletions{checked}, Unchecked: model.Deletions{unchecked}, MinVersion: 3}
+	data, err := json.Marshal(expected)
+	requireNoError(t, err)
+	var decoded expiredEntries
+	requireNoError(t, json.Unmarshal(data, &decoded))
+	checkEqual(t, expected, decoded)
+
+	var previous storedExpiredEntries
+	requireNoError(t, json.Unmarshal(data, &previous))
+	checkEqual(t, false, previous.Deletions[1:].Overlaps(model.AllTime))
+	later := newExpiryDeletion(150, 3000)
+	previous.Deletions = append(previous.Deletions, later)
+	data, err = json.Marshal(previous)
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(data, &decoded))
+	checkEqual(t, expiredEntries{Deletions: model.Deletions{checked, later}, MinVersion: 3}, decoded)
 }

@@ -46,7 +46,7 @@ var MethodRenewQueryLease = Method{ID: 490, Class: ClassControl}
 // Methods that operator commands call, in node. Only nodes with the ingester role handle them.
 var (
 	MethodPublish       = Method{ID: 600, Class: ClassControl} // none, none
-	MethodFlush         = Method{ID: 601, Class: ClassControl} // none, none
+	MethodFlush         = Method{ID: 601, Class: ClassControl} // none or node.listedFlushRequest, none
 	MethodListNotices   = Method{ID: 602, Class: ClassControl} // none, noticesResponse
 	MethodReportNotices = Method{ID: 641, Class: ClassControl} // model.PartitionID, replica.NoticeReport
 )

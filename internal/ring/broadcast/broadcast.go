@@ -27,18 +27,18 @@ const (
 // CallNodes calls method on nodes. Each of them is in one of the results.
 func CallNodes(ctx context.Context, client *transport.Client, nodes []ring.Node, method transport.Method,
 ) (responses map[model.NodeID][]byte, failures map[model.NodeID]error) {
-	return callEachNode(ctx, client, nodes, method, func(model.NodeID) {})
+	return callEachNode(ctx, client, nodes, method, nil, func(model.NodeID) {})
 }
 
 // CallReplicas is CallNodes for all replicas of current. A node that answers the transport but never finishes, as on a
 // stalled disk, does not block it.
-func CallReplicas(ctx context.Context, client *transport.Client, current *ring.Ring, method transport.Method,
+func CallReplicas(ctx context.Context, client *transport.Client, current *ring.Ring, method transport.Method, parts ...[]byte,
 ) (responses map[model.NodeID][]byte, failures map[model.NodeID]error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	successCounts := map[model.PartitionID]int{}
 	quorumCount := 0
-	return callEachNode(ctx, client, GetReplicaNodes(current), method, func(id model.NodeID) {
+	return callEachNode(ctx, client, GetReplicaNodes(current), method, parts, func(id model.NodeID) {
 		for _, partition := range current.GetNodePartitions(id) {
 			if partition.Lost[partition.GetRank(id)] {
 				continue
@@ -57,7 +57,8 @@ func CallReplicas(ctx context.Context, client *transport.Client, current *ring.R
 }
 
 // callEachNode is CallNodes that also calls reportSuccess, one call at a time.
-func callEachNode(ctx context.Context, client *transport.Client, nodes []ring.Node, method transport.Method, reportSuccess func(model.NodeID),
+func callEachNode(ctx context.Context, client *transport.Client, nodes []ring.Node, method transport.Method, parts [][]byte,
+	reportSuccess func(model.NodeID),
 ) (responses map[model.NodeID][]byte, failures map[model.NodeID]error) {
 	responses, failures = map[model.NodeID][]byte{}, map[model.NodeID]error{}
 	var mutex sync.Mutex
@@ -68,7 +69,7 @@ func callEachNode(ctx context.Context, client *transport.Client, nodes []ring.No
 			client.Reconnect(member.GetPeer())
 			var response []byte
 			err := client.CallWhileHealthy(ctx, member.GetPeer(), func(ctx context.Context) (err error) {
-				response, err = client.Call(ctx, member.GetPeer(), method)
+				response, err = client.Call(ctx, member.GetPeer(), method, parts...)
 				return err
 			})
 			mutex.Lock()

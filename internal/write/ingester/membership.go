@@ -63,10 +63,14 @@ func (p *partition) announcePublication(ctx context.Context, publishError error)
 
 // prepareRetiredRecords does nothing for a listed partition. The other replicas of a retired one have usually published records long ago.
 func (p *partition) prepareRetiredRecords(ctx context.Context, records []*replica.Record) {
-	config := &p.ingester.config
-	if _, isListed := config.Rings.Current().GetPartition(p.members.ID); !isListed && config.PrepareRetiredRecords != nil {
-		config.PrepareRetiredRecords(ctx, records)
+	if prepare := p.ingester.config.PrepareRetiredRecords; prepare != nil && !p.isListed() {
+		prepare(ctx, records)
 	}
+}
+
+func (p *partition) isListed() bool {
+	_, isListed := p.ingester.config.Rings.Current().GetPartition(p.members.ID)
+	return isListed
 }
 
 // HasRetiredData reports whether the node holds unpublished data of a partition that its ring does not list.

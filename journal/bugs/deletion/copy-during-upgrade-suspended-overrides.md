@@ -7,6 +7,9 @@ override had hidden were visible again.
 
 **Fix.** The restore records an unlimited retention instead, which only `apply-retention` shortens. Overrides apply as in the original.
 
+**Regression.** An independent tester (a model) found that `apply-retention` then counted as a shortening from 200 years, and kept every
+delete request for that long. The placeholder is now `199y`, which differs from a file's unlimited retention, and extends no request.
+
 **Cost.** None.
 
-**Test.** `TestCopyDuringAnUpgradeKeepsItsRetentionOverrides`.
+**Tests.** `TestCopyDuringAnUpgradeKeepsItsRetentionOverrides`, `TestPlaceholderRetentionOfACopyDoesNotExtendADeleteRequest`.

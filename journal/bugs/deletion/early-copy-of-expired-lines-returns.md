@@ -13,6 +13,11 @@ partition that have passed a retention. It uses the publication and the search o
 of a lost partition, its lines before the cutoff of that expiry stay hidden; they are past the retention in effect.
 
 **Remains.** A paused upload of a listed partition, and the objects that a rebuilt ledger publishes again, cannot be told from a first publication.
+The deletion would have to precede every publication, at the cost of a flush of the cluster for each expiry.
+`TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload` is expected to fail.
 
 **Tests.** `TestCopyOfExpiredLinesThatPrecedesALongerRetentionStaysHidden`, `TestNodeThatReturnsBeforeALongerRetentionBringsBackNoExpiredLine`,
 `TestLateCopyAddsNoDeletionAfterAConcurrentLongerRetention`.
+
+`TestLateCopyIsHiddenOnlyByARecordOfItsExpiry` failed once under load. Delaying the background fence of the longer retention reproduced a cause: that
+deleted the test's copy before the rebuild had listed it. The test now stores the copy until the manifest lists it.

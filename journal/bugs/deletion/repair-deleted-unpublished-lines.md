@@ -8,7 +8,6 @@ compaction expired newer ones. After a lost page and `repair-settings --confirm`
 **Fix.** The repair stores its deletions as `unchecked`. Pushes are exempted from those, so resent imports keep their identity, but they hide and
 remove nothing. A running node then flushes the cluster, searches again, and puts them into effect. It retries until the flush succeeds.
 
-**Cost.** A field of cluster version 2; before that, a repair adds no deletion, so a late copy returns and a resent import can be doubled. A copy
-that is stored before the second search returns. If that search lowers the cutoff, a line above it that was pushed both before and after is doubled.
+**Cost.** A copy that is stored before the second search returns. If that search lowers the cutoff, a line above it that was pushed both before and after is doubled.
 
 **Tests.** `TestRepairOfTheSettingsKeepsLinesThatAreUnpublishedSinceBeforeAnExpiry`, `TestDeletionOfARepairAppliesOnlyAfterAPublicationAndASearch`.
