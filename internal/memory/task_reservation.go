@@ -31,6 +31,8 @@ var (
 type TaskReservation struct {
 	manager  *Manager
 	priority int64
+	// slack is the time from the task's start until priority, which grows with its estimated cost.
+	slack int64
 	// timeLimits loses its first element at each preemption.
 	timeLimits      []time.Duration
 	preemptionCount int64
@@ -47,7 +49,7 @@ func (m *Manager) NewTaskReservation(class Class, tenant string, priority int64,
 		return nil
 	}
 	r := &TaskReservation{
-		manager: m, priority: priority, timeLimits: searchTimeLimits,
+		manager: m, priority: priority, slack: priority - time.Now().UnixNano(), timeLimits: searchTimeLimits,
 		regular: m.NewReservation(class, tenant), preemptible: m.NewReservation(class.getPreemptibleClass(), tenant),
 	}
 	if isHeavy {
@@ -91,8 +93,9 @@ func (r *TaskReservation) runPreemptibly(ctx context.Context, size int64, run fu
 			neededBytes = r.releaseCoveredBytes()
 		}
 	})
-	// Within a tenant, a task that was preempted follows those that have not run yet.
-	if r.preemptible.Grow(preemptibleContext, size, r.priority+r.preemptionCount*int64(time.Hour)) == nil && r.releaseCoveredBytes() > 0 {
+	// Within a tenant, the smallest task goes first, whatever its age, and one that was preempted follows those that have not run yet.
+	// The regular class serves the oldest.
+	if r.preemptible.Grow(preemptibleContext, size, r.slack+r.preemptionCount*int64(time.Hour)) == nil && r.releaseCoveredBytes() > 0 {
 		timeLimit := r.timeLimits[0]
 		helpers.Go(func() {
 			for delay := timeLimit; wait.Sleep(preemptibleContext, delay); delay = preemptionPollInterval {

@@ -85,3 +85,38 @@ One run of `overload-1.5x` had the switch on, three nodes of 0.35 cores, `--rate
 [a saturated node](pushes-on-a-saturated-node.md). Each 30 s had 21,400, 19,100 and 19,500 lines/s, and 7.1, 7.3 and 7.9 searches/s of 8: both 89% at worst.
 Refusals and the recovery met their limits. Other tenants did not: their pushes took 320 ms at p99, and their searches 1.0 s. The burst's searches
 twice rose to 15 s. There was no run without the switch, and `long-burst` was not repeated, so it stays off.
+
+## With fixes for the searches of the burst
+
+These are single runs on six nodes of half a core, on 7 CPUs of a shared machine. Every answer was right. [The fixes](../bugs/queries/burst-hid-its-own-new-lines.md)
+let a short search overtake its tenant's scans. The burst lasted 50 s, and offered about 83,000 lines/s to a cluster that sustains about 35,000.
+
+```sh
+ringlog-bench --scenario overload-3x --scale 0.5 --rate 36000 --incident-rate 0.5 --duration 100s --noise-start 10s --noise-duration 50s --retry-timeout 15s
+```
+
+| Version | The burst's freshness probes: answered of 100, slowest | Lines accepted | p99 of refusals | Its scans after the burst |
+| --- | --- | --- | --- | --- |
+| Before | 37; no answer for 30 s | 5.0 million | 2.7 s | Failing after 40 s |
+| **The fixes** | 79; mostly failing for 30 s | 4.8 million | 2.9 s | Failing after 40 s |
+| Those of CPU and admission, and the switch on | 100, 2.4 s | 2.8 million | 0.2 s | Under 1 s within 10 s |
+| And a lagging tenant's tasks are demoted after 120 ms | 89 | 2.8 million | 0.8 s | Failing after 40 s |
+| Instead, its scans get 429 at the bound, and its pushes at twice the bound | 100, 12 s | 3.2 million | 0.6 s | Failing after 40 s |
+
+In no run was another tenant refused, and its slowest probe took 2.6 s. The second also had a change of preemption that was dropped. Other work probably used the CPUs during the fourth. The demoted tasks there kept
+their memory at 1% of a core, so that short ones waited for it.
+
+**The switch stays off, so the backlog is unbounded.** With it, the overload met every requirement, but `kill` and `pause` refused pushes. They ran with
+`--scale 0.5` for 90 s, with the fault at 40 s. Searches then fill the nodes even before the fault, and collapse after it. Neither was run without the switch.
+
+| Version | Refusals in `kill` | In `pause` |
+| --- | --- | --- |
+| The switch on; tests shared the CPUs | 65,526 | 42,209 |
+| Scans get 429 first, as above | 0 | 171 |
+
+A node refuses scans only by its own backlog, so a retry probably reaches one that does not. The next attempt should keep that state at the owner of
+the tenant's windows. `overload-1.5x`, `long-burst`, `slow-cpu` and `slow-bucket` were not run.
+
+`TestBurstWithinTenTimesIsAcceptedByAnOverloadedNode` fills the burst window for good, and expects a push to be accepted. No design with bounded memory can
+pass it. A replacement should offer three times the capacity for a minute, and require that no tenant within its baseline is refused, that every probe takes
+under 5 s, that refusals take under 1 s, that the backlog stops growing, and that all targets are met 30 s later.

@@ -163,7 +163,7 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 		return nil, nil
 	}
 	sources, sentIndexes := encodeSources(s.job.Sources, planned.indexes)
-	header := s.query.getHeader(s.sumWeights(planned.indexes))
+	header := s.query.getHeader(s.estimateCost(planned.indexes))
 	s.query.addDeletions(&header, s.job.Sources, sentIndexes, s.job.InlineRange)
 	request, err := wire.Encode(wire.Request[*Parameters]{Header: header, Sources: sources, Parameters: finished.parameters})
 	if err != nil {

@@ -12,12 +12,15 @@
 | A query that became a scan after 500 ms was not refused. Under overload each listing takes that long, so the window of scans limited nothing | A query always asks before its first tasks |
 | Each scan is in the window of cheap queries until it has its listing. That window shrank to 6, and refused the cheap ones | Its limit is at least 32 while a scan of the tenant is late |
 | A read of one millisecond counted each overlapping section whole, and so was a scan | A log search counts the queried part of a section's time range, and at least 1/32 |
+| A tenant's tasks got preemptible memory oldest first, each for a second | The one with the least estimated cost goes first. The regular class still serves the oldest |
 
 **Tried, and dropped.** A fixed minimum of 24 for cheap queries raised their latency in a flood from 1 s to 2.4 s.
 
 **Tests.** `TestShortSearchOvertakesItsTenantsCostlySearchesAmongManyTenants`, `TestFloodOfShortSearchesDoesNotStarveALongerOneOfTheirTenant`,
-`TestScansWithSlowListingsAreRefusedInsteadOfCheapQueries` and `TestCostOfASectionFollowsTheQueriedPartOfItsTimeRange`.
+`TestSmallTaskOvertakesTheOlderLargeOnesOfItsTenant`, `TestScansWithSlowListingsAreRefusedInsteadOfCheapQueries` and `TestCostOfASectionFollowsTheQueriedPartOfItsTimeRange`.
 [The decision](../../decisions/overload-by-a-burst.md) has the measurements.
+
+**Open.** 21 of 100 probes still failed, because the backlog is unbounded, and scans that wait for their listings fill the window of cheap queries.
 
 **Cost.** A scan can be refused after its listing, however long that took. Beside a flood of its tenant's short searches, a long one gets an eighth
 of the turns. A section with a few late lines spans more time than most of its lines, so a scan of it can count as cheap.

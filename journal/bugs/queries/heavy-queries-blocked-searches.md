@@ -27,7 +27,9 @@ In one run of 80 s, 16 tenants with 6 heavy queries each got 505 answers instead
 but that of one of the 16 took up to 29 s. Each of its older searches precedes it for 500 ms of CPU time, at a sixteenth of a core.
 An attempt let a long search precede only those younger than 1 s, and served a tenant's newest task first with preemptible memory. That still left
 14 s, and its effect on an overload of ordinary searches was not measured, so it was not kept.
-`TestShortSearchOvertakesItsTenantsCostlySearchesAmongManyTenants` is expected to fail.
+[Levels by CPU time](burst-hid-its-own-new-lines.md) have since ended the wait for a slot. In three pairs of runs, the slowest such search took 16, 13 and 5.5 s
+instead of 31, 25 and 32 s; those runs also had [a dropped change](preemptible-memory-delayed-tiny-searches.md). The rest is probably the wait for preemptible memory,
+behind tasks of the same size that have not run yet. `TestShortTaskDoesNotWaitForItsTenantsLongOnesAmongManyTenants` is expected to fail.
 
 **Tests.** `TestShortTaskDoesNotWaitForLongOnes`, `TestSmallTasksOfManyTenantsDoNotStarveALargeOne`, `TestSearchDoesNotWaitForTheMemoryOfLongTasks`
 and `TestHeavyQueriesOfManyTenantsLeaveMemoryForSearches`.
