@@ -1,14 +1,21 @@
 package query_test
 
 import (
+	"context"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"ringlog/internal/clock"
+	"ringlog/internal/clock/peerclock"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
+	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/version"
+	"ringlog/internal/wait/waittest"
 )
 
 func (f *followTest) setClockLag(lag time.Duration) {
@@ -58,10 +65,42 @@ func TestCursorOfANodeWhoseClockIsAheadResumesOnAnotherNode(t *testing.T) {
 	f.requireLines(expected...)
 }
 
+// offsetClock is ahead of the real time by its value.
+type offsetClock time.Duration
+
+func (c offsetClock) ReadWallClock() time.Time              { return time.Now().Round(0).Add(time.Duration(c)) }
+func (c offsetClock) ReadCorrectedClock() (time.Time, bool) { return c.ReadWallClock(), true }
+
+// startClockAheadOfItsPeer returns a clock that is ahead by offset, as the bucket's is, once it has read a peer that is not.
+func startClockAheadOfItsPeer(t *testing.T, offset time.Duration) *clock.Clock {
+	var readers []*peerclock.Reader
+	members, versions := ringtest.NewNodes(3), version.NewGate(version.Supported)
+	versions.RaiseVersion(version.Supported.Max)
+	for index, nodeOffset := range []time.Duration{offset, offset, 0} {
+		server, client := transporttest.Start(t, members[index].ID)
+		readers = append(readers, peerclock.NewReader(server, client, offsetClock(nodeOffset), versions))
+		members[index].RPCAddress = server.GetPeer().Address
+	}
+	current := ringtest.NewRing(t, members)
+	c := clock.New(clock.Config{
+		GetWallClockError: func() time.Duration { return offset },
+		ReadBucket: func(context.Context, time.Duration) (clock.Reading, error) {
+			return clock.NewReading(time.Now().Add(offset), 0, time.Now(), time.Now()), nil
+		},
+		ReadPeers:    func(ctx context.Context) []clock.Reading { return readers[0].ReadPeers(ctx, current) },
+		GetPeerTimes: readers[0].GetPeerTimes,
+	})
+	var task sync.WaitGroup
+	task.Go(func() { _ = c.Run(t.Context()) })
+	t.Cleanup(task.Wait)
+	waittest.WaitUntil(t, time.Minute, "the clock has read the time of its peer", func() bool { return c.GetLag().Recent >= offset-time.Second })
+	return c
+}
+
 func TestResumeFindsAPushThroughANodeThatKeepsAnEarlierTime(t *testing.T) {
 	f := newFollowTest(t)
 	f.clock.advance(time.Hour)
-	f.setClockLag(time.Hour)
+	f.queriers[0].GetClockLag = startClockAheadOfItsPeer(t, time.Hour).GetLag
 	f.requireLines()
 	f.pushLine(0, 1, 100)
 	f.resumeFollower()
