@@ -192,3 +192,16 @@ func TestSalvageOfACopyWithoutUsageLeavesNoDamage(t *testing.T) {
 	// After midnight, the copy also lacks a final day, which cannot be computed again.
 	requireEqual(t, len(keys) == 1, usage.VerifyDay(t.Context(), copied, keys[0]) == nil)
 }
+
+func TestTenantDeletionBillsUnpublishedLinesThatPrecedeAnEarlierRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client := cluster.getClient(t, 0, "acme")
+	cluster.runAdmin(t, "tenant", "set", "acme", "delete_request_cancel_period=1s").requireExit(0)
+	client.push(newStream(labels{"app": "shop"}, baseTime, secretText))
+	client.requestDeletion(secretLineQuery)
+	cluster.waitUntilProcessed(t, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime.Add(-time.Hour), "backdated"))
+	cluster.runAdmin(t, "tenant", "delete", "acme", "--confirm").requireExit(0)
+	cluster.requireUsage(t, map[string]usage.Row{"acme": {IngestedBytes: int64(len(secretText + "backdated"))}})
+}

@@ -16,6 +16,9 @@ func (s *server) registerLifecycleRoutes() {
 		return s.Tenants.ResumeTenant(request.Context(), id, s.Clock.GetEarliestTime())
 	}))
 	s.handleOperator("POST /admin/tenants/{id}/delete", s.newLifecycleHandler(func(request *http.Request, id string) error {
+		if isConfirmed(request) {
+			s.Tenants.PublishBeforeTenantDeletion(request.Context(), id, s.Clock.Now)
+		}
 		return s.Tenants.DeleteTenant(request.Context(), id, s.Clock.Now(), isConfirmed(request))
 	}), admin.ConfirmParameter)
 }

@@ -11,8 +11,10 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compact"
+	"ringlog/internal/storage/repair"
 	"ringlog/internal/usage"
 	"ringlog/internal/version"
 )
@@ -294,6 +296,33 @@ func TestPublicationThatCannotReadTheSettingsIsRepeatedAndCounts(t *testing.T) {
 		}})
 		_ = failing.Publish(t.Context(), flushed)
 		requireNoError(t, f.flusher.Publish(t.Context(), flushed))
+		f.requireExactUsage()
+	})
+}
+
+func TestLateCopyOfRemovedLinesInARoundCountsOnce(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		old := f.newLines("old", 10, 3*time.Hour)
+		f.publishRecords(old)
+		removals["line filter"](f)
+		node := f.newCompactorWithConfig(Config{Versions: f.versions, ReadIrrevocableDeletions: f.readIrrevocableDeletions, Replicas: partialReplicas{old.data}})
+		header := replica.Header{ID: model.ID{Writer: model.Incarnation{7}}, Tenant: billedTenant}
+		requireNoError(t, node.PublishRecords(t.Context(), 1, []*replica.Record{{Header: header}}, true))
+		f.requireExactUsage()
+		f.requireOmissionCount(1)
+	})
+}
+
+func TestAbandonedResendIsNotCounted(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		lines := f.newLines("new", 10, time.Hour)
+		f.publishRecords(lines)
+		f.publishRecords(lines)
+		key := f.listObjects(billedTenant)[0].Key()
+		requireNoError(t, f.bucket.Delete(t.Context(), key))
+		damaged, err := repair.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+		requireNoError(t, err)
+		requireNoError(t, damaged.Abandon(t.Context()))
 		f.requireExactUsage()
 	})
 }

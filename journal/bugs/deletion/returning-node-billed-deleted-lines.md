@@ -13,7 +13,8 @@ earlier cutoff lowers that record, so expiries now raise the end too.
 
 A backdated import on four real nodes then lost 9% of its usage: lines were published after their own request became irrevocable, and below
 the end of an earlier one. The root now also has the time of its last removal, and later requests are ignored. `tenant delete` replaces the
-earlier requests, so it still omits the unpublished lines below that end.
+earlier requests, so it omitted the unpublished lines below that end. It now first publishes them, which delays it by up to 10 s if the
+tenant has earlier deletions. Lines that miss that publication are omitted, and their row is `stale`.
 
 **Cost.** Root format 5, from cluster version 2 on. A publication of lines below the end reads the settings, and decodes the objects
 that a deletion overlaps, for at most 10 s in each attempt. A selected line that is published only after the removal is not billed.
@@ -21,5 +22,5 @@ that a deletion overlaps, for at most 10 s in each attempt. A selected line that
 **Remains.** A deletion before cluster version 2 records no end, so a node that returns after it still bills its lines again.
 
 **Test.** `TestLateCopyOfRemovedLinesCountsOnce`, `TestLateCopyCountsOnceAfterAPassWithAnEarlierCutoff`,
-`TestBackdatedLinesThatNoDeletionSelectsCount`, `TestBackdatedLinesThatArePublishedBeforeTheirOwnPurgeCount` and
-`TestRandomFaultsNeverBillALineTwice`.
+`TestBackdatedLinesThatNoDeletionSelectsCount`, `TestBackdatedLinesThatArePublishedBeforeTheirOwnPurgeCount`,
+`TestTenantDeletionBillsUnpublishedLinesThatPrecedeAnEarlierRemoval` and `TestRandomFaultsNeverBillALineTwice`.
