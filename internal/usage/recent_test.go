@@ -152,3 +152,22 @@ func TestOnlyTheDayOfAnOmissionOrARebuildStaysStale(t *testing.T) {
 		requireEqual(t, [2]bool{true, false}, [2]bool{rows[0].IsStale, rows[1].IsStale})
 	}
 }
+
+func TestObjectThatARebuildDropsAfterALongerRetentionCountsOnce(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	for resetVersion, rawBytes := range []int64{250, 0, 250} {
+		retentionDays := min(10+20*resetVersion, 30)
+		c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -retentionDays).UnixNano() }
+		c.measurement = new(c.measureManifest(nil))
+		c.measurement.addEntries(model.TimeRange{Min: c.now.AddDate(0, 0, -5).UnixNano()}, rawBytes)
+		c.measurement.ResetVersion = uint64(resetVersion)
+		requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
+	}
+	knownbug.Expect(t, "A second rebuild can bill a restored object again", func() error {
+		if actual := c.readAllRows()[0].IngestedBytes; actual > 250 {
+			return fmt.Errorf("%d bytes are counted, expected 250", actual)
+		}
+		return nil
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/status"
@@ -324,5 +325,36 @@ func TestAbandonedResendIsNotCounted(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, damaged.Abandon(t.Context()))
 		f.requireExactUsage()
+	})
+}
+
+func TestLateCopyOfLinesThatTheFirstClusterVersionHasDeletedCountsOnce(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.flusher = f.newCompactorWithConfig(Config{Versions: version.NewGate(version.Supported), ReadIrrevocableDeletions: f.readIrrevocableDeletions})
+		old := f.newLines("old", 10, 3*time.Hour)
+		f.publishRecords(old)
+		removals["line filter"](f)
+		f.publishRecords(old)
+		knownbug.Expect(t, "Lines that were deleted before the upgrade is finalized are billed again", func() error {
+			if actual := f.measureUsage().TotalBytes; actual > f.sentBytes {
+				return fmt.Errorf("%d bytes are counted, expected %d", actual, f.sentBytes)
+			}
+			return nil
+		})
+	})
+}
+
+func TestOmissionInTheFirstClusterVersionIsReported(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.flusher = f.newCompactorWithConfig(Config{Versions: version.NewGate(version.Supported)})
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["expiry"](f)
+		f.publishRecords(f.newLines("old", 10, 4*time.Hour))
+		knownbug.Expect(t, "Omitted usage marks no row until the upgrade is finalized", func() error {
+			if actual := f.measureUsage(); actual.TotalBytes < f.sentBytes && actual.OmissionCount == 0 {
+				return fmt.Errorf("%d of %d bytes are counted, and OmissionCount is 0", actual.TotalBytes, f.sentBytes)
+			}
+			return nil
+		})
 	})
 }
