@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -13,9 +14,9 @@ import (
 
 	"ringlog/internal/admin"
 	"ringlog/internal/audit"
+	"ringlog/internal/httpserver"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 )
 
@@ -29,9 +30,6 @@ func (s *server) registerDeletionRoutes() {
 	handle(http.MethodDelete, s.withTenantBaseVersion(s.serveDeleteCancellation))
 	s.registerLifecycleRoutes()
 }
-
-// baseVersionParameter is admin.BaseVersionHeader as a parameter of a delete request, which a redirect can set.
-const baseVersionParameter = "settings_version"
 
 // minNanosecondsDigits is the length of Unix nanoseconds since 1973.
 const minNanosecondsDigits = 18
@@ -59,7 +57,7 @@ func (p *parameters) requireSingleValues(knownNames ...string) {
 
 // getDeletion reads the parameters query, start and end. Both times are inclusive.
 func (p *parameters) getDeletion() model.Deletion {
-	p.requireSingleValues("query", "start", "end", "max_interval", baseVersionParameter)
+	p.requireSingleValues("query", "start", "end", "max_interval")
 	query := p.getQuery()
 	if p.values.Get("start") == "" {
 		p.fail("the parameter start is required")
@@ -90,30 +88,28 @@ func (s *server) withTenantBaseVersion(serve tenantHandler) tenantHandler {
 	}
 }
 
-// redirectWithBaseVersion distinguishes a new request from a delayed attempt of the canceled one, which has the same bytes: only a
-// client that still waits follows the redirect. The location has no path, since a gateway may have removed a prefix.
-func redirectWithBaseVersion(writer http.ResponseWriter, request *http.Request, version uint64) error {
-	query := request.URL.Query()
-	query.Set(baseVersionParameter, strconv.FormatUint(version, 10))
-	writer.Header().Set("Location", "?"+query.Encode())
-	return status.Errorf(status.TemporaryRedirect, "nothing was deleted: the request equals a canceled one, and may be a delayed attempt of that; "+
-		"follow the redirect (curl -L), or repeat the request with the parameter %s=%d", baseVersionParameter, version)
+// A request is delayed if more than maxHandlerDelay passes between its arrival and the start of its handler, or more than maxCatchUpDelay
+// until it has its base version.
+const maxHandlerDelay, maxCatchUpDelay = 2 * time.Millisecond, time.Second
+
+// applyArrivalVersion keeps a delayed request from undoing a cancellation that this node has loaded since its arrival. A request that
+// is not delayed keeps its base version, since an idle node may load an earlier cancellation only for that request.
+func (s *server) applyArrivalVersion(request *http.Request) context.Context {
+	arrival, start := httpserver.GetRequestTimes(request.Context())
+	if request.Header.Get(admin.BaseVersionHeader) != "" || start.Sub(arrival) <= maxHandlerDelay && time.Since(arrival) <= maxCatchUpDelay {
+		return request.Context()
+	}
+	return tenant.WithBaseVersion(request.Context(), s.Tenants.GetVersionAt(arrival))
 }
 
 func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+	ctx := s.applyArrivalVersion(request)
 	parameters := s.parseParameters(writer, request)
 	deletion := parameters.getDeletion()
-	baseVersion := getParameter(parameters, baseVersionParameter, 0, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
 	if parameters.err != nil {
 		return parameters.err
 	}
-	ctx, now := request.Context(), time.Unix(0, parameters.now)
-	if parameters.values.Has(baseVersionParameter) {
-		ctx = tenant.WithBaseVersion(ctx, baseVersion)
-	} else if request.Header.Get(admin.BaseVersionHeader) == "" && s.Tenants.RepeatsCanceledRequest(tenantID, deletion, now) {
-		return redirectWithBaseVersion(writer, request, s.Tenants.GetVersion())
-	}
-	id, err := s.Tenants.AddDeleteRequest(ctx, tenantID, deletion, now)
+	id, err := s.Tenants.AddDeleteRequest(ctx, tenantID, deletion, time.Unix(0, parameters.now))
 	if err != nil {
 		return err
 	}

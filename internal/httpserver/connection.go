@@ -34,6 +34,8 @@ type connection struct {
 	head          headCounter
 	// lastProgress and writeStart are readings of getUptime. writeStart is 0 outside Write.
 	lastProgress, writeStart atomic.Int64
+	// inputStart is the reading of getUptime at the first data since the last Write, or 0.
+	inputStart atomic.Int64
 	// isReading is true during Read.
 	isReading atomic.Bool
 	// readBytes sums the results of the calls of Read that have ended.
@@ -88,6 +90,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Socket.Read(buffer)
 	c.isReading.Store(false)
 	c.readBytes.Add(int64(count))
+	if count > 0 && c.inputStart.Load() == 0 {
+		c.inputStart.Store(int64(getUptime()))
+	}
 	c.updateHead(func(head *headCounter) { head.readBytes += int64(count) })
 	return count, err
 }
@@ -99,6 +104,7 @@ func (c *connection) Write(data []byte) (int, error) {
 			head.readBytes = 0
 		}
 	})
+	c.inputStart.Store(0)
 	c.writeStart.Store(int64(getUptime()))
 	defer c.writeStart.Store(0)
 	return c.Socket.Write(data)

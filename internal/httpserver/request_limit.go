@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -26,6 +27,8 @@ const (
 type trackedRequest struct {
 	connection *connection
 	weight     int64
+	// start is the reading of getUptime when the handler began, and headStart when the server read the first byte.
+	start, headStart time.Duration
 	// exemptBytes is its part of headCounter.exemptBytes.
 	exemptBytes int64
 	// tenant is empty until AdmitTenant has charged the request.
@@ -33,6 +36,23 @@ type trackedRequest struct {
 }
 
 type requestKey struct{}
+
+// GetRequestTimes returns when the request of ctx reached this machine, and when its handler began. A request can wait in the kernel
+// while the process is paused. Both results are the current time unless the connection is from Listen.
+func GetRequestTimes(ctx context.Context) (arrival, start time.Time) {
+	state, isTracked := ctx.Value(requestKey{}).(*trackedRequest)
+	if !isTracked {
+		return time.Now(), time.Now()
+	}
+	arrivalUptime := state.headStart
+	// An error means that the socket is closed.
+	if socket, err := state.connection.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			arrivalUptime = min(arrivalUptime, getUptime()-getReceiveIdleDuration(int(descriptor)))
+		})
+	}
+	return processStart.Add(arrivalUptime), processStart.Add(state.start)
+}
 
 // trackRequests applies the limits of a limitedListener to the requests on its connections.
 func trackRequests(handler http.Handler) http.HandlerFunc {
@@ -47,7 +67,10 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 		defer current.recordProgress()
 
 		state := &trackedRequest{connection: current, weight: 1 + measureHead(request)/headBytesPerWeight}
+		state.start = getUptime()
+		state.headStart = state.start
 		if request.ProtoMajor == 1 {
+			state.headStart = cmp.Or(time.Duration(current.inputStart.Load()), state.start)
 			// The connection reads nothing but the body until the handler returns.
 			state.exemptBytes = math.MaxInt32
 		} else {

@@ -14,7 +14,6 @@ type Code int
 
 // The error classes.
 const (
-	TemporaryRedirect    Code = http.StatusTemporaryRedirect
 	InvalidArgument      Code = http.StatusBadRequest
 	Unauthenticated      Code = http.StatusUnauthorized
 	PermissionDenied     Code = http.StatusForbidden

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"ringlog/internal/status"
 )
@@ -46,6 +48,42 @@ func getBaseVersion(ctx context.Context) uint64 {
 		return version
 	}
 	return math.MaxUint64
+}
+
+// maxVersionLoads bounds versionLoads. Forgetting a version can only cause a refusal.
+const maxVersionLoads = 256
+
+// versionLoads holds the latest versions of the settings that this process has loaded, in ascending order.
+type versionLoads struct {
+	mutex sync.Mutex
+	loads []versionLoad
+}
+
+type versionLoad struct {
+	version uint64
+	// time has a monotonic reading.
+	time time.Time
+}
+
+func (v *versionLoads) recordVersion(version uint64) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if count := len(v.loads); count == 0 || v.loads[count-1].version < version {
+		v.loads = append(v.loads[max(0, count+1-maxVersionLoads):], versionLoad{version, time.Now()})
+	}
+}
+
+// GetVersionAt returns the version that this process had loaded at instant, or 0 if that is unknown. It is a base version for a request
+// that arrived then, however long the request has waited since.
+func (r *Registry) GetVersionAt(instant time.Time) uint64 {
+	r.versionLoads.mutex.Lock()
+	defer r.versionLoads.mutex.Unlock()
+	for _, load := range slices.Backward(r.versionLoads.loads) {
+		if !load.time.After(instant) {
+			return load.version
+		}
+	}
+	return 0
 }
 
 // changeHistory holds the latest changes of the tenants of one page.

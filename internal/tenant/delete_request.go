@@ -131,12 +131,6 @@ func (r DeleteRequest) listCanceledSettings() []string {
 	return []string{formatName(r.End)}
 }
 
-// RepeatsCanceledRequest reports whether, as last read, a request for deletion at now has the parameters of one that tenant has canceled.
-func (r *Registry) RepeatsCanceledRequest(tenant string, deletion model.Deletion, now time.Time) bool {
-	content := r.content.Load()
-	return slices.ContainsFunc(newDeleteRequest(deletion, now, 0).listCanceledSettings(), func(name string) bool { return content.hasRecordedChange(tenant, name) })
-}
-
 // AddDeleteRequest stores deletion, which must compile, and returns the ID of its request. If it repeats a request, it returns
 // the ID of that, and extends its range to the end of deletion.
 func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion model.Deletion, now time.Time) (id string, err error) {

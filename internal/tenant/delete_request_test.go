@@ -1,12 +1,15 @@
 package tenant
 
 import (
+	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 )
 
 // addOpenEndedRequest adds a request whose end is its own time, which is delay after requestTime.
@@ -59,10 +62,34 @@ func TestCanceledRequestIsRecognizedAfterTheEvictionOfOtherChanges(t *testing.T)
 	}))
 	now := requestTime.Add(time.Hour)
 	isRepetition := func(tenant, query string, start int64, end time.Time) bool {
-		return store.RepeatsCanceledRequest(tenant, model.Deletion{Query: query, TimeRange: model.TimeRange{Min: start, Max: end.UnixNano()}}, now)
+		request := newDeleteRequest(model.Deletion{Query: query, TimeRange: model.TimeRange{Min: start, Max: end.UnixNano()}}, now, 0)
+		return slices.ContainsFunc(request.listCanceledSettings(), func(name string) bool { return store.content.Load().hasRecordedChange(tenant, name) })
 	}
 	checkEqual(t, []bool{true, true, false, false, false, false}, []bool{
 		isRepetition("acme", `{a="1"}`, 0, now), isRepetition("acme", `{a="1"}`, 0, requestTime), isRepetition("acme", `{a="1"}`, 0, now.Add(-time.Minute)),
 		isRepetition("acme", `{a="1"}`, 1, now), isRepetition("acme", `{a="2"}`, 0, now), isRepetition("other", `{a="1"}`, 0, now),
+	})
+}
+
+func TestRequestWithTheVersionOfItsArrivalUndoesNoLaterCancellation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore(t, buckettest.NewMemory(), "")
+		addRequest := func(arrival time.Time) error {
+			deletion := model.Deletion{Query: `{a="1"}`, TimeRange: model.TimeRange{Max: 1}}
+			_, err := store.AddDeleteRequest(WithBaseVersion(t.Context(), store.GetVersionAt(arrival)), "acme", deletion, requestTime)
+			return err
+		}
+		id, earlyArrival := addOpenEndedRequest(t, store, 0), time.Now()
+		time.Sleep(time.Second)
+		requireNoError(t, store.CancelDeleteRequest(t.Context(), "acme", id, requestTime, false))
+		requireError(t, addRequest(earlyArrival), status.PreconditionFailed, cancellationSetting)
+		for index := range maxRecordedChanges + maxVersionLoads {
+			requireNoError(t, store.update(t.Context(), func(t *transaction) error {
+				t.recordChange("acme", strconv.Itoa(index))
+				return nil
+			}))
+		}
+		requireError(t, addRequest(earlyArrival), status.PreconditionFailed, cancellationSetting)
+		requireNoError(t, addRequest(time.Now()))
 	})
 }

@@ -42,6 +42,8 @@ type Registry struct {
 	root   document.VersionedWithPayload[root, header]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
+	// versionLoads has the versions of content.
+	versionLoads versionLoads
 	// lastMarker is the last result of readMarker.
 	lastMarker atomic.Pointer[document.MarkerSnapshot[header]]
 	// updateLock keeps the updates of one process from conflicting with each other.
@@ -103,6 +105,7 @@ func newVersionBound(version uint64) *registryContent {
 
 // advanceContent replaces r.content by content, unless a concurrent call has stored a newer version.
 func (r *Registry) advanceContent(content *registryContent) {
+	r.versionLoads.recordVersion(content.root.Version)
 	for {
 		previous := r.content.Load()
 		if previous.root.Version > content.root.Version || r.content.CompareAndSwap(previous, content) {

@@ -6,12 +6,16 @@ canceled. The node then stored it under a new ID, and the lines were erased.
 **Cause.** Without `X-Ringlog-Settings-Version`, the base version is taken when the node reads the request. The request then has the same
 bytes as an intended new one.
 
-**Fix.** A cancellation records a hash of the request's parameters. An equal request without a base version gets 307 to a URL that has one.
-Only a client that still waits follows it. A refusal was rejected: a Loki client could never file that request again.
+**First fix.** A request that equaled a canceled one got a redirect. Another independent tester (a model) showed that the documented `curl` command
+then exited with 0 and deleted nothing, so the redirect was removed.
 
-**Cost.** To file a canceled request again, a client must follow redirects (`curl -L`), and a node of the previous release answers the redirect with 400.
+**Fix.** The node determines when the request arrived, from its first read and the kernel's receive time. If the request has waited, its base version
+is the one that the node had loaded at the arrival, so a later cancellation gives 409. No clock of another node is involved.
 
-**Remains.** An attempt is not recognized after over 64 later cancellations in its page of the settings, after a repair of the settings, or if a
-node of the previous release serves it or the cancellation.
+**Cost.** A request that follows a cancellation can get one 409, if it waits and its node had not loaded that cancellation yet. Of 400 immediate
+repetitions on a busy machine, 100 of them at a node that is no replica, none did.
 
-**Tests.** `TestDelayedDeleteRequestDoesNotUndoACancellation`, `TestCanceledRequestIsRecognizedAfterTheEvictionOfOtherChanges`.
+**Remains.** A node does not detect a wait in a gateway or the network, a pause of under 12 ms, or a pause while later data arrives on the same HTTP/2
+connection. Outside Linux, it has no receive time. A node of the previous release checks nothing.
+
+**Tests.** `TestDelayedDeleteRequestDoesNotUndoACancellation`, `TestRequestWithTheVersionOfItsArrivalUndoesNoLaterCancellation`.
