@@ -24,7 +24,8 @@ var (
 	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestRandomFaults")
 )
 
-// regressionSeeds have each failed once. regression_test.go pins their sequences of events.
+// regressionSeeds have each failed once, but later faults have changed their draws. journal/bugs/tests/tests-proved-less-than-they-seemed.md
+// names the scripted test of each.
 var regressionSeeds = []uint64{
 	2259,                     // A stopped node got a partition that its stop marker did not cover.
 	2662, 9219, 14348, 15767, // Two processes had one generation.

@@ -18,3 +18,4 @@ A deletion from before `finalize-upgrade` has no such record.
 
 **Tests.** `TestBackupGivesTheNextOwnerNoRulesOfThePreviousOne`, `TestBackupThatIsPausedAcrossAChangeOfTheOwnerRestoresConsistentRules`,
 `TestSalvageGivesTheNextOwnerNoRulesOfThePreviousOne`.
+`TestSalvageRemovesRulesFromBeforeADeletionAtAnyClusterVersion` is expected to fail.

@@ -17,3 +17,4 @@ A compaction that deletes a tenant's objects faster than 64 passes copy them now
 there without a hold that every deletion reads, which was not built. `TestBackupFinishesBesideFasterCompactions` is expected to fail.
 
 **Tests.** `TestDamagedTenantLeavesABackupOfTheOthers`, `TestPruneKeepsTheLastBackupOfAnOmittedRoot`.
+`TestDamagedLevel0ObjectLeavesABackupOfTheOtherTenants` is expected to fail.

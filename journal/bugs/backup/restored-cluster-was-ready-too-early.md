@@ -11,3 +11,4 @@
 **Cost.** A start during a longer recovery takes 15 s more, and searches then still get 503.
 
 **Test.** `TestSalvageOfACopyOfABusyClusterKeepsEveryFlushedLine`.
+`TestRecoveryDelaysTheFirstReadinessByAtMost15Seconds` checks the wait and its bound on a simulated clock.

@@ -12,3 +12,4 @@ A step gives up its slot after a minute; that has no test.
 **Cost.** Up to 2 s of repeated work for each object. Costly filters get one core of a node.
 
 **Test.** `TestCostlyFiltersOfSeveralTenantsDelayNoOtherDeletion`.
+`TestLargeMergeBesideACostlyFilterDelaysNoOtherDeletion` is expected to fail.

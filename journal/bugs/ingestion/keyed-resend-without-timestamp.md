@@ -17,3 +17,4 @@ validates it like any timestamp. The objects last for the tenant's retention. Th
 A client that sends one constant key now has its equal pushes without timestamps stored once, as those with timestamps are. Backups and moves [first omitted the objects](../backup/restore-forgot-first-arrivals.md).
 
 **Tests.** `TestI1KeyedPushWithoutTimestampsIsStoredOnce`, `TestI1ConcurrentAttemptsGetOneArrival`, `TestFirstArrivalIsTheTimeOfEntriesWithoutOne`.
+`TestKeyedPushWithoutTimestampsIsAcceptedWithoutTheBucket` is expected to fail.

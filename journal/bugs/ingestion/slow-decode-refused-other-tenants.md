@@ -13,3 +13,4 @@ ends with 503 once it has had 3 s of CPU time and another tenant waits for its t
 **Cost.** Such a push succeeds only while no other tenant waits. Each tenant with slow input can still delay a large push by one turn.
 
 **Tests.** `TestSlowDecodeYieldsItsMemoryOnlyToAnotherTenant` and `TestMissingBulkDocumentRejectsTheRequest`.
+`TestBulkDocumentsThatBeginLikeAnActionAreDecodedLikeOthers` is expected to fail: such documents of 4 KiB take about 100 times as long as others.

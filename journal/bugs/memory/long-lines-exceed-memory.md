@@ -29,4 +29,5 @@ and at 227 to 258 MiB in four runs since. The cost is that a search decompresses
 No reservation can cover the rest. At its upload, a merge holds its input and its output, 67 MiB for that line, and a node of 256 MiB
 grants publishing less than the size of the line. The codecs and the upload would have to stream it.
 
-**Test.** `TestUndecodedRepliesAreReserved` and `TestPublicationOfAVeryLongLineIsReserved` are expected to fail.
+**Test.** `TestPublicationOfAVeryLongLineIsReserved` and `TestQueryForAVeryLongLineAllocatesLessThanTheMemoryLimit` are expected to fail.
+The second counts allocations, 16 times the line, and not the peak.

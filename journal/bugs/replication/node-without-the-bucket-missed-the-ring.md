@@ -13,3 +13,11 @@ rejected: an outage of the bucket that begins during a ring change would take ou
 **Cost.** A new RPC method, which needs cluster version 2. Queries that need the bucket still get 503 on such a node.
 
 **Test.** `TestNodeWithoutTheBucketCopiesTheRingFromAPeer` and `TestNodeWithoutTheBucketAcceptsPushesAfterARingChange`. The tester's script passes.
+
+**Open.** An independent tester (a model), on this fix, found the first two. Each test is expected to fail.
+
+| Case | Cause | Test |
+| --- | --- | --- |
+| The node has missed `finalize-upgrade` | Only an installed ring activates copying, so the ring that does so cannot be copied | `TestRingThatFinalizesTheUpgradeIsCopied` |
+| One of three ingesters stops after a copy | A node votes for a new partition only after it has read the settings in the bucket | `TestNodeWithACopiedRingServesRequestsBesideOnePeer` |
+| A query needs a manifest | The coordinator reads it only from the bucket | `TestCoordinatorWithoutTheBucketAnswersThroughItsPeers` |

@@ -13,3 +13,4 @@ still only fails, since no other tenant's query waits for it, and the damage may
 shows which of its objects are missing.
 
 **Test.** `TestCorruptRootAndMarkerDelayOnlyTheirTenantInARecovery`.
+`TestRecoveryFinishesBesideALedgerWithACorruptMarker` is expected to fail.
