@@ -236,3 +236,24 @@ func TestImportsOfLinesThatTheTenantHas(t *testing.T) {
 		requireEqual(t, 2, strings.Count(f.exportAll("receiver"), "paid"))
 	})
 }
+
+func TestExportsBeforeAndAfterMovesHaveOneSource(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	f := importFixture{t, cluster.Nodes[0].HTTPURL}
+	f.pushTie("source", "", 0, []string{"health check passed"})
+	f.requireImport("target", f.exportAll("source"))
+	sourceURL := cluster.BucketURL
+	for _, name := range []string{"moved", "moved-again"} {
+		stopTogether(cluster.Nodes...)
+		target := cluster.getPrefix(name)
+		cluster.runAdmin(t, "move", "--bucket", sourceURL, "--to", target.URL, "--bucket-credentials-file", target.CredentialsFile).requireExit(0)
+		discardDisks(t, cluster.Nodes...)
+		for _, node := range cluster.Nodes {
+			node.Argv = append(node.Argv, "--bucket", target.URL)
+		}
+		restartProcesses(t, cluster.Nodes...)
+		f.requireImport("target", f.exportAll("source"))
+		sourceURL = target.URL
+	}
+}

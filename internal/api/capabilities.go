@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 
@@ -23,13 +24,13 @@ func serveBuildInfo(writer http.ResponseWriter, request *http.Request) error {
 
 // serveDrilldownLimits tells Grafana's Logs Drilldown which of its features work. The names are those of Loki's settings.
 func (s *server) serveDrilldownLimits(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	// An export names its source by the tenant and the cluster's ID, and selects its format by the cluster version.
+	// An export names its source by the tenant and the cluster's first ID, and selects its format by the cluster version.
 	current := s.Rings.Current()
 	if current == nil {
 		return status.Errorf(status.Unavailable, "this node has not joined a ring yet")
 	}
 	return writeJSON(writer, request, map[string]any{
-		"cluster_id": current.ClusterID, "cluster_version": current.GetClusterVersion(),
+		"cluster_id": current.ClusterID, "first_cluster_id": cmp.Or(s.FirstClusterID, current.ClusterID), "cluster_version": current.GetClusterVersion(),
 		"limits": map[string]any{
 			"volume_enabled": true, "discover_log_levels": true, "pattern_persistence_enabled": false,
 			"max_entries_limit_per_query": logs.MaxLimit,

@@ -77,6 +77,8 @@ type Config struct {
 	Queries     *control.Registry
 	Audit       *audit.Log
 	Distributor *distributor.Distributor
+	// FirstClusterID is identity.Identity.FirstID.
+	FirstClusterID string
 	// ConfirmSettings is propagation.Service.ConfirmChanges.
 	ConfirmSettings func(ctx context.Context) error
 	// Admission defaults to a controller without other nodes.

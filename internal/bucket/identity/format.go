@@ -16,8 +16,10 @@ const (
 	// The objects of unboundFormat have version 0, and no location.
 	unboundFormat = 1
 	// The objects of boundFormat have no stage.
-	boundFormat   = 2
-	currentFormat = 3
+	boundFormat = 2
+	// An object without a first ID has stagedFormat, which the previous release reads.
+	stagedFormat  = 3
+	currentFormat = 4
 	maxIDBytes    = 128
 )
 
@@ -39,6 +41,8 @@ type storedID struct {
 	Stage                    stage  `json:"stage,omitempty"`
 	// RestoreSource is Status.RestoreSource.
 	RestoreSource string `json:"restore_source,omitempty"`
+	// FirstID is the result of RecordFirstID, or empty.
+	FirstID string `json:"first_id,omitempty"`
 }
 
 func (s storedID) isBound() bool { return len(s.Locations) > 0 }
@@ -53,10 +57,14 @@ func validateID(id string) error {
 func newIDDocument(store bucket.Bucket) document.Document[storedID] {
 	return document.Document[storedID]{Bucket: store, Key: idKey, Codec: document.Codec[storedID]{
 		Encode: func(value storedID, version uint64) ([]byte, error) {
+			format := stagedFormat
+			if value.FirstID != "" {
+				format = currentFormat
+			}
 			return json.Marshal(struct {
 				header
 				storedID
-			}{header{currentFormat, version}, value})
+			}{header{format, version}, value})
 		},
 		Decode: decodeID,
 	}}

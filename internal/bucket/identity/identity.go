@@ -28,12 +28,16 @@ type Identity struct {
 	ID string
 	// Binding is random, and differs between two buckets that were bound separately, even if they have the same ID.
 	Binding string
+	// FirstID is the ID that the cluster had before its moves. It is empty unless RecordFirstID was called.
+	FirstID string
 }
 
 // GetRPCName returns the name by which nodes recognize each other. It is no secret, and guards only against mistakes.
 func (i Identity) GetRPCName() string { return i.ID + "/" + i.Binding }
 
-func (s storedID) getIdentity() Identity { return Identity{ID: s.ID, Binding: s.Binding} }
+func (s storedID) getIdentity() Identity {
+	return Identity{ID: s.ID, Binding: s.Binding, FirstID: s.FirstID}
+}
 
 // Load returns the identity of the cluster at the location of store. It creates one in an unused bucket, and binds
 // one that has no location yet. diskClusterID is the ID that the node's data directory records, or empty. Load returns
@@ -112,6 +116,9 @@ func bindIdentity(ctx context.Context, store *bucket.Client, id string, checkCur
 		}
 		if current.Value.isRestoring() {
 			binding.RestoreSource = current.Value.RestoreSource
+		}
+		if binding.FirstID = ""; current.Value.ID == id {
+			binding.FirstID = current.Value.FirstID
 		}
 		return &binding, nil
 	})

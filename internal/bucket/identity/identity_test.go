@@ -177,10 +177,10 @@ func TestCorruptObjectIsReportedAsDamage(t *testing.T) {
 	ctx := t.Context()
 	store := newTestStores(t).createBucket()
 	running := requireLoad(t, store)
-	for _, content := range []string{"junk", "{}", `{"format":2}`, `{"format":2,"id":1}`, `{"format":4,"id":1}`} {
+	for _, content := range []string{"junk", "{}", `{"format":2}`, `{"format":2,"id":1}`, `{"format":5,"id":1}`} {
 		require.NoError(t, store.Put(ctx, idKey, []byte(content)))
 		// An object of a later release must not be deleted.
-		isCorrupt := !strings.Contains(content, `"format":4`)
+		isCorrupt := !strings.Contains(content, `"format":5`)
 		_, loadErr := Load(ctx, store, running.ID)
 		for _, err := range []error{loadErr, Rebind(ctx, store, running.ID)} {
 			if err == nil || !strings.Contains(err.Error(), "object "+idKey) || errors.Is(err, document.ErrDamaged) != isCorrupt ||
@@ -222,4 +222,6 @@ func TestStoredFormats(t *testing.T) {
 	}
 	bound.Stage, bound.RestoreSource = stageRestoring, "backup 1 of cluster OLD"
 	requireGoldenCodec(t, "v3-id.json", bound, codec)
+	bound.FirstID = "OLD"
+	requireGoldenCodec(t, "v4-id.json", bound, codec)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/version"
 )
 
 // errRestoreFinished means that another call of Restore has finished the same restore.
@@ -39,6 +40,22 @@ func Restore(ctx context.Context, store *bucket.Client, source string, checkUnus
 		err = nil
 	}
 	return unfinished.ID, err
+}
+
+// FirstIDFeature covers RecordFirstID.
+var FirstIDFeature = version.Feature{Name: "the first cluster ID of a moved cluster", Version: 2}
+
+// RecordFirstID records in the unfinished Restore of clusterID that it is the move of source, which therefore stores no further line.
+func RecordFirstID(ctx context.Context, store bucket.Bucket, clusterID string, source Status) error {
+	_, err := newIDDocument(store).ReadAndUpdate(ctx, idSnapshot{}, func(current idSnapshot, _ bool) (*storedID, error) {
+		firstID := cmp.Or(source.FirstID, source.ID)
+		if err := current.Value.checkRestoring(clusterID); err != nil || current.Value.FirstID == firstID {
+			return nil, err
+		}
+		current.Value.FirstID = firstID
+		return &current.Value, nil
+	})
+	return err
 }
 
 // beginRestore returns an identity whose restore is unfinished.

@@ -42,6 +42,8 @@ type Status struct {
 	IsBackup, IsRestoring bool
 	// RestoreSource is the source of the last Restore, until a Rebind.
 	RestoreSource string
+	// FirstID is Identity.FirstID.
+	FirstID string
 	// MoveTarget is the URL that MarkMoved has recorded, or empty.
 	MoveTarget string
 }
@@ -56,7 +58,7 @@ func ReadStatus(ctx context.Context, store bucket.Bucket) (Status, error) {
 	targetURL, err := readMoveTarget(ctx, store, value.Binding)
 	return Status{
 		ID: value.ID, Binding: value.Binding, IsBackup: value.Stage == stageBackup, IsRestoring: value.isRestoring(),
-		RestoreSource: value.RestoreSource, MoveTarget: targetURL,
+		RestoreSource: value.RestoreSource, FirstID: value.FirstID, MoveTarget: targetURL,
 	}, err
 }
 

@@ -23,7 +23,7 @@ func (h *header) describeSource(ctx context.Context, server *client.Client) erro
 	}
 	var source struct {
 		Tenant         string          `json:"tenant"`
-		ClusterID      string          `json:"cluster_id"`
+		ClusterID      string          `json:"first_cluster_id"`
 		ClusterVersion version.Cluster `json:"cluster_version"`
 	}
 	switch isRinglog := err == nil && json.Unmarshal(body, &source) == nil && source.Tenant != ""; {
