@@ -34,6 +34,7 @@ func (s *services) listModules() []module.Module {
 		{RegisterRoutes: s.registerUpgradeRoutes, Run: s.stopWhenOutdated},
 		{Run: s.watchLocalFaults},
 		{Run: s.waitUntilReady},
+		{Run: s.watchRequiredLinks},
 		{Run: func(ctx context.Context) error { return releaseIdleMemory(ctx, s.memory.GetCacheBytes) }},
 		{RegisterRoutes: s.registerBackupRoutes},
 		{RegisterRoutes: profiling.RegisterRoutes},

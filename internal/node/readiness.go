@@ -21,19 +21,26 @@ const (
 	maxRecoveryWait = 15 * time.Second
 )
 
-var errRecovering = errors.New("the ring was rebuilt or restored, and answers no query yet")
+var (
+	errRecovering     = errors.New("the ring was rebuilt or restored, and answers no query yet")
+	errNoRequiredLink = errors.New("the node refuses pushes, since its replicas require a peer that only this node cannot reach; " +
+		"check its RPC connections to each peer")
+)
 
 // readiness is the state behind /ready, which tells a rolling update that it may stop the next node.
 //
 // A node becomes ready once it counts in every quorum that the ring expects of it: its replicas have caught up, and its
-// peers reach it. After that, only a shutdown, a local fault, a one-way block or an incompatible release ends readiness. Any
-// other cause, such as overload or a ring change, holds on many nodes at once, and a load balancer would take them all out.
+// peers reach it. After that, only a shutdown, a local fault, a one-way block, a cut link to a required peer or an incompatible
+// release ends readiness. Any other cause, such as overload or a ring change, holds on many nodes at once, and a load balancer
+// would take them all out.
 // The exception is a slow machine, of which peer.Monitor takes out a bounded number.
 type readiness struct {
 	// startError is what the start waits for. It holds nil from the moment that the node was first ready.
 	startError atomic.Pointer[error]
 	// supersession is set once another process has the node's ID.
 	supersession atomic.Pointer[error]
+	// lacksRequiredLink is the last result of services.lacksRequiredLink.
+	lacksRequiredLink atomic.Bool
 }
 
 // CheckReadiness implements api.Node.
@@ -45,6 +52,9 @@ func (s *services) checkReadinessIgnoringSpeed() error {
 	// A wrong clock does not isolate the node: its replicas do not depend on it, and it needs its peers to recover.
 	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check(), s.tenants.CheckRetentionsRecorded()); err != nil {
 		return err
+	}
+	if s.readiness.lacksRequiredLink.Load() {
+		return errNoRequiredLink
 	}
 	if err := s.readiness.startError.Load(); err != nil {
 		return *err
@@ -86,6 +96,19 @@ func (s *services) watchLocalFaults(ctx context.Context) error {
 	return nil
 }
 
+// watchRequiredLinks runs until ctx ends. A check at the start is not enough: a pause of any replica hides a cut link for a while.
+func (s *services) watchRequiredLinks(ctx context.Context) error {
+	for wait.Sleep(ctx, faultPollInterval) {
+		s.readiness.lacksRequiredLink.Store(s.lacksRequiredLink())
+	}
+	return nil
+}
+
+func (s *services) lacksRequiredLink() bool {
+	current := s.rings.Current()
+	return current != nil && current.MayBlockShard(s.getReplicaStatuses(), s.IsReachable)
+}
+
 // waitUntilReady returns when the node is first ready or ctx ends, and logs periodically what it waits for.
 func (s *services) waitUntilReady(ctx context.Context) error {
 	var caughtUpTime time.Time
@@ -120,12 +143,11 @@ func (s *services) checkStart(ctx context.Context) error {
 	if s.ingester == nil && len(current.GetNodePartitions(s.identity.ID)) > 0 {
 		return errors.New("the ring still assigns replicas to this node, but --roles lacks ingester")
 	}
-	replicas := s.getReplicaStatuses()
-	if slices.ContainsFunc(replicas, func(replica ring.ReplicaStatus) bool { return !replica.Ready }) {
+	if slices.ContainsFunc(s.getReplicaStatuses(), func(replica ring.ReplicaStatus) bool { return !replica.Ready || replica.IsAwaitingRelease }) {
 		return errCatchingUp
 	}
-	if slices.ContainsFunc(replicas, func(replica ring.ReplicaStatus) bool { return replica.IsAwaitingRelease }) {
-		return fmt.Errorf("%w; if this lasts, check the RPC connections between this node and each of them", errCatchingUp)
+	if s.lacksRequiredLink() {
+		return errNoRequiredLink
 	}
 	if err := s.propagation.CheckReadiness(); err != nil {
 		return err

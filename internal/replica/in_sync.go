@@ -235,17 +235,10 @@ func (r *Replica) summarizeGrants(p *peer, now time.Time) GrantSummary {
 const releaseTimeout = 10 * time.Second
 
 // isAwaitingRelease reports whether the replica has just caught up, and a requirement that is about to end would still block
-// writes: now, or once a rolling restart stops the next node. releaseTimeout does not apply to a required peer that only this
-// node cannot reach, since other nodes then take the pushes that this one would refuse.
+// writes: now, or once a rolling restart stops the next node.
 func (r *Replica) isAwaitingRelease(now time.Time) bool {
-	if !r.isReady || r.isRetired() || r.isFirstGeneration() {
+	if !r.isReady || r.isRetired() || r.isFirstGeneration() || now.Sub(r.readyTime) >= releaseTimeout {
 		return false
-	}
-	if now.Sub(r.readyTime) >= releaseTimeout {
-		return slices.ContainsFunc(r.peers, func(p *peer) bool {
-			other := r.getOtherPeer(p)
-			return p.isRequired() && !p.isReachable(now) && other.isConnected(now) && other.summary.IsThirdReplicaReachable
-		})
 	}
 	var missing RankSet
 	required := r.GetVote().Required
@@ -257,4 +250,13 @@ func (r *Replica) isAwaitingRelease(now time.Time) bool {
 		}
 	}
 	return required&missing != 0 || missing == 0 && required != 0
+}
+
+// lacksRequiredLink reports whether a restarted replica requires a peer whose summaries only the third replica receives. A push
+// through this node then needs that peer, and other nodes can take it.
+func (r *Replica) lacksRequiredLink(now time.Time) bool {
+	return !r.isFirstGeneration() && slices.ContainsFunc(r.peers, func(p *peer) bool {
+		other := r.getOtherPeer(p)
+		return p.isRequired() && !p.isReachable(now) && other.isConnected(now) && other.summary.IsThirdReplicaReachable
+	})
 }

@@ -15,6 +15,8 @@ type Status struct {
 	RingVersion uint64
 	// IsAwaitingRelease delays the first readiness of the node.
 	IsAwaitingRelease bool
+	// LacksRequiredLink means that the replica requires a peer that only it cannot reach.
+	LacksRequiredLink bool
 	// OldestPlacement is the least placement of any unpublished data, or math.MaxUint64 if there is none.
 	OldestPlacement uint64
 	// PublishedThrough bounds the published timestamps, except those of the tenants in FuturePublishedThrough.
@@ -42,6 +44,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	now := r.environment.Now()
 	status.RingVersion, status.IsAwaitingRelease = r.ringVersion, r.isAwaitingRelease(now)
+	status.LacksRequiredLink = r.lacksRequiredLink(now)
 	status.PublishedThrough, status.FuturePublishedThrough = r.state.Watermark.SplitAt(now)
 	for _, p := range r.peers {
 		status.PeerSilence[p.rank] = min(now.Sub(p.connectedTime), now.Sub(r.resumeTime))

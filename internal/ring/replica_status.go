@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"slices"
 	"time"
 
 	"ringlog/internal/model"
@@ -32,4 +33,24 @@ type ReplicaStatus struct {
 	Required          replica.RankSet `json:"required,omitzero" cbor:"11,keyasint,omitzero"`
 	IsInSync          bool            `json:"in_sync,omitzero" cbor:"12,keyasint,omitzero"`
 	IsAwaitingRelease bool            `json:"awaiting_release,omitzero" cbor:"13,keyasint,omitzero"`
+	// LacksRequiredLink is as in replica.Status. It is not sent.
+	LacksRequiredLink bool `json:"-" cbor:"-"`
+}
+
+// MayBlockShard reports whether the node with statuses lacks a required link in enough partitions to make up a write shard. With
+// fewer, each of its pushes has another partition. A peer for which acceptsRPCs is true takes them too, although its summaries fail.
+func (r *Ring) MayBlockShard(statuses []ReplicaStatus, acceptsRPCs func(model.NodeID) bool) bool {
+	blockedCount := 0
+	for _, status := range statuses {
+		if !status.LacksRequiredLink || !slices.Contains(r.GetWritePlacement().Partitions, status.Partition) {
+			continue
+		}
+		partition, _ := r.GetPartition(status.Partition)
+		if slices.ContainsFunc(partition.Replicas[:], func(id model.NodeID) bool {
+			return status.Required.Contains(partition.GetRank(id)) && !acceptsRPCs(id)
+		}) {
+			blockedCount++
+		}
+	}
+	return blockedCount >= MinShardSize
 }

@@ -57,6 +57,34 @@ func TestSurvivorAnswersQueriesAfterOnePeerIsDeclaredLost(t *testing.T) {
 	s.checkError(s.retryQuery())
 }
 
+// Only B has an unacknowledged record, so A can never finish the copy for the grant of B.
+func TestReplicaWithAnIncompleteCopyChangesItsLostGrantor(t *testing.T) {
+	s := newQuietTrap(t)
+	s.writeEntry(s.client, s.partition)
+	s.setDelaysTo(appendMessage, map[int]time.Duration{s.a: dropped, s.c: dropped})
+	s.dropFetchesFrom(s.a, s.c)
+	s.startWrite()
+	s.isolateSummaries(s.c)
+	s.runFor(10 * time.Second)
+	s.require("B has granted a request of A", s.getReplica(s.b).GetVote().Required != 0 && !s.isInSync(s.a))
+	s.killNodes(s.b)
+	s.declareLost(s.b)
+	s.advanceRing(s.a, s.c)
+	s.setDelaysTo(summaryMessage, nil)
+	s.runFor(5 * time.Second)
+	s.dropFetchesFrom()
+	s.require("A is in sync by a grant of C", s.runUntil(10*time.Second, func() bool { return s.isInSync(s.a) }))
+	s.killNodes(s.c)
+	s.checkError(s.retryQuery())
+}
+
+func TestSurvivorOfALostPartitionIsNotInSync(t *testing.T) {
+	s := newSurvivorTrap(t)
+	s.declareLost(s.b, s.c)
+	s.advanceRing(s.a)
+	s.require("A has withdrawn", s.runUntil(10*time.Second, func() bool { return !s.isInSync(s.a) }))
+}
+
 // B still runs with the ring from before the declaration, and so do C and the writer. C has never granted A.
 func TestLostGrantorAcknowledgesNothingWithoutTheSurvivor(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
@@ -179,6 +207,48 @@ func TestNewPartitionWithACrashedReplicaHasASurvivor(t *testing.T) {
 	}
 }
 
+// isNodeReady evaluates the conditions of /ready that depend on the replicas of host.
+func (s *trap) isNodeReady(host int) bool {
+	n := s.nodes[host]
+	statuses := n.getStatus().Replicas
+	acceptsRPCs := func(id model.NodeID) bool {
+		peerHost := s.getDeployment(id).host
+		return s.nodes[peerHost] != nil && s.cutCounts[host][peerHost] == 0
+	}
+	return n.isServing && !n.stored.Ring.MayBlockShard(statuses, acceptsRPCs) &&
+		!slices.ContainsFunc(statuses, func(status ring.ReplicaStatus) bool { return !status.Ready || status.IsAwaitingRelease })
+}
+
+// A is the controller. It shares too few partitions with B to make up a shard.
+func TestRestartWithoutALinkLeavesANodeReadyIfEachShardHasAnotherPartition(t *testing.T) {
+	s := newTrap(t, 6)
+	s.stopController()
+	s.startTerm(0, s.nodes[s.a])
+	s.electsController = true
+	s.cutLink(s.a, s.b)
+	s.restartOn(s.b, s.getDisk(s.b))
+	s.runFor(failoverTimeout)
+	s.require("B requires A", s.getReplica(s.b).GetVote().Required != 0)
+	s.require("B is ready", s.isNodeReady(s.b))
+}
+
+// B gets no summary of A, but its pushes reach A.
+func TestRestartWithoutInboundSummariesLeavesANodeReady(t *testing.T) {
+	s := newTrap(t, 3)
+	s.stopController()
+	s.setDelay(summaryMessage, func(from, to int) time.Duration {
+		if from == s.a && to == s.b {
+			return dropped
+		}
+		return 0
+	})
+	s.restartOn(s.b, s.getDisk(s.b))
+	s.runFor(failoverTimeout)
+	s.require("B requires A", s.getReplica(s.b).GetStatus().LacksRequiredLink)
+	s.require("B is ready", s.isNodeReady(s.b))
+	s.writeEntry(s.client, s.partition)
+}
+
 // A is the controller. B restarts without a link to it, and the client stands for the distributor of B.
 func TestRestartWithoutALinkToTheControllerLeavesANodeWritingOrUnready(t *testing.T) {
 	s := newTrap(t, 3)
@@ -196,7 +266,14 @@ func TestRestartWithoutALinkToTheControllerLeavesANodeWritingOrUnready(t *testin
 			return s.client.pushEntry(s.addEntry("a"))
 		})
 	}
-	isNodeReady := func() bool { return s.isReady(s.b) && !s.getReplica(s.b).GetStatus().IsAwaitingRelease }
+	isNodeReady := func() bool { return s.isNodeReady(s.b) }
+	for _, host := range []int{s.b, s.c, s.a} {
+		if isNodeReady() {
+			s.checkError(pushEntry())
+		}
+		s.nodes[host].pausedUntil = s.now + 6*time.Second
+		s.runFor(failoverTimeout)
+	}
 	if isNodeReady() {
 		s.checkError(pushEntry())
 	}
@@ -212,5 +289,5 @@ func TestRestartBesideACrashedPeerEndsInReadinessWithoutAController(t *testing.T
 	s.killNodes(s.c)
 	s.restartOn(s.b, s.getDisk(s.b))
 	s.waitUntilReady(s.b)
-	s.require("B awaits no release", s.runUntil(15*time.Second, func() bool { return !s.getReplica(s.b).GetStatus().IsAwaitingRelease }))
+	s.require("B awaits no release", s.runUntil(15*time.Second, func() bool { return s.isNodeReady(s.b) }))
 }

@@ -72,7 +72,7 @@ func (i *Ingester) GetRequired(id model.PartitionID, ringVersion uint64) replica
 func NewReplicaStatus(partition model.PartitionID, ringVersion uint64, status replica.Status) ring.ReplicaStatus {
 	return ring.ReplicaStatus{
 		Partition: partition, Ready: status.IsReady, Generation: status.Generation, SeenGenerations: status.Seen,
-		Required: status.Required, IsInSync: status.IsInSync, IsAwaitingRelease: status.IsAwaitingRelease,
+		Required: status.Required, IsInSync: status.IsInSync, IsAwaitingRelease: status.IsAwaitingRelease, LacksRequiredLink: status.LacksRequiredLink,
 		RingVersion: max(ringVersion, status.RingVersion), OldestPlacement: status.OldestPlacement, PublishedThrough: status.PublishedThrough,
 		FuturePublishedThrough: status.FuturePublishedThrough, PeerSilence: status.PeerSilence, BacklogBytes: status.RecordBytes,
 	}

@@ -12,5 +12,6 @@
 For one with an older ring, B still requires A, also after a restart (T23): the declaration releases B at its peers, and nobody at B.
 
 **Tests.** `TestSurvivorAnswersQueriesAfterOnePeerIsDeclaredLost`, `TestLostGrantorAcknowledgesNothingWithoutTheSurvivor` and `TestRandomFaultsAroundASurvivor`.
+`TestReplicaWithAnIncompleteCopyChangesItsLostGrantor` and `TestSurvivorOfALostPartitionIsNotInSync` cover the two withdrawals.
 
 **Cost.** None.

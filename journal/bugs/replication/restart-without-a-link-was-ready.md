@@ -7,7 +7,7 @@
 **Cause.** A restarted replica requires each peer until that peer's summary releases it (T23). The controller replaces such a partition, but needs B's status to see it.
 Readiness waited only 10 s for the release.
 
-**Fix.** B stays unready while it requires a peer that it does not reach and the third replica does. A load balancer then uses the other nodes, and a rolling restart
+**Fix.** B is unready while it requires a peer that it does not reach and the third replica does, [in enough partitions for a shard](cut-link-gave-the-wrong-readiness.md). A load balancer then uses the other nodes, and a rolling restart
 stops there. Beside a crashed peer, B still becomes ready, since no other node could do better.
 
 **Why it is safe.** Only `/ready` changed.
