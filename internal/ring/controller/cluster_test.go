@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -13,8 +14,12 @@ import (
 	"ringlog/internal/ring/ringtest"
 )
 
-// drainDelay is how long a fake replica takes to publish what a fence has closed.
-const drainDelay = 500 * time.Millisecond
+const (
+	// drainDelay is how long a fake replica takes to publish what a fence has closed.
+	drainDelay = 500 * time.Millisecond
+	// pairingDelay is how long a replica and its grantor must both have missed the third to be in sync.
+	pairingDelay = 3 * time.Second
+)
 
 // fakeCluster runs a controller in virtual time against fake nodes, and checks I2 at each new ring. Every replica
 // holds data of every writable placement until drainDelay after it learns of the fence.
@@ -50,6 +55,8 @@ type fakeNode struct {
 	isCutFromController, isCutFromBucket, accusesPeers bool
 	fencedAt                                           time.Time
 	drainedBelow                                       uint64
+	// creationTimes holds when the process first reported each replica.
+	creationTimes map[model.PartitionID]time.Time
 }
 
 func newFakeCluster(t *testing.T, config controller.Config) *fakeCluster {
@@ -70,7 +77,7 @@ func startSettledCluster(t *testing.T, nodeCount int) *fakeCluster {
 
 func (c *fakeCluster) addNodes(count int) {
 	for _, node := range ringtest.NewNodes(len(c.nodes) + count)[len(c.nodes):] {
-		c.byID[node.ID] = &fakeNode{Node: node}
+		c.byID[node.ID] = &fakeNode{Node: node, creationTimes: map[model.PartitionID]time.Time{}}
 		c.nodes = append(c.nodes, c.byID[node.ID])
 	}
 }
@@ -89,6 +96,7 @@ func (c *fakeCluster) restartNode(index int) {
 	node := c.nodes[index]
 	node.stoppedAt, node.ring = time.Time{}, c.ring
 	node.Generation++
+	clear(node.creationTimes)
 	node.RPCAddress = fmt.Sprintf("rpc-%d-%d", index, node.Generation)
 }
 
@@ -101,6 +109,22 @@ func (c *fakeCluster) editRing(edit func(*ring.State) error) {
 	c.installRing(next)
 }
 
+// isPaired reports whether exactly two replicas of partition run, and both have missed the third for pairingDelay.
+func (c *fakeCluster) isPaired(partition ring.Partition) bool {
+	runningCount := 0
+	for _, id := range partition.Replicas {
+		since := c.byID[id].stoppedAt
+		if since.IsZero() {
+			since = c.byID[id].creationTimes[partition.ID]
+			runningCount++
+		}
+		if since.IsZero() || c.now.Sub(since) < pairingDelay {
+			return false
+		}
+	}
+	return runningCount == model.QuorumSize
+}
+
 func (c *fakeCluster) getStatus(node *fakeNode) controller.NodeStatus {
 	reply := controller.NodeStatus{Node: node.Node}
 	if node.ring == nil {
@@ -111,9 +135,10 @@ func (c *fakeCluster) getStatus(node *fakeNode) controller.NodeStatus {
 		node.drainedBelow = node.ring.Fence
 	}
 	for _, partition := range node.ring.GetNodePartitions(node.ID) {
+		node.creationTimes[partition.ID] = cmp.Or(node.creationTimes[partition.ID], c.now)
 		status := ring.ReplicaStatus{
 			Partition: partition.ID, Ready: true, Generation: node.Generation, RingVersion: node.ring.Version,
-			OldestPlacement: math.MaxUint64, PublishedThrough: int64(node.drainedBelow),
+			OldestPlacement: math.MaxUint64, PublishedThrough: int64(node.drainedBelow), IsInSync: c.isPaired(partition),
 		}
 		for _, placement := range node.ring.Placements {
 			if placement.Writable && placement.Number >= node.drainedBelow {
@@ -125,7 +150,6 @@ func (c *fakeCluster) getStatus(node *fakeNode) controller.NodeStatus {
 				status.PeerSilence[rank] = time.Hour
 			} else if !peer.stoppedAt.IsZero() {
 				status.PeerSilence[rank] = c.now.Sub(peer.stoppedAt)
-				status.IsInSync = status.IsInSync || status.PeerSilence[rank] >= 3*time.Second
 			}
 		}
 		if c.editStatus != nil {

@@ -90,6 +90,9 @@ type Controller struct {
 	isolatedSince time.Time
 	pendingTimer  placementTimer
 	fenceTimer    placementTimer
+	// abandonedDuration sums the pending time of consecutive placements that were abandoned early. It counts toward
+	// pairingTimeout, which a node that stalls repeatedly would otherwise restart forever.
+	abandonedDuration time.Duration
 	// formerIngesters holds the nodes that are a replica, but have restarted without the ingester role.
 	formerIngesters map[model.NodeID]bool
 	lostDrains      map[model.PartitionID]drainProgress

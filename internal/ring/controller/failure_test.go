@@ -84,7 +84,45 @@ func TestClusterGrowsWhileZoneIsLost(t *testing.T) {
 	c.stopNodes(0, 3, 6, 9)
 	c.addNodes(3)
 	c.stopNodes(12)
-	c.runUntilSettled(14, 5*time.Second)
+	c.runUntilSettled(14, 5*time.Second+pairingDelay) // The placement waits until its new partitions are in sync.
+}
+
+// startGrowthBesideDeadNode returns a cluster of three nodes with a pending placement for a fourth. Each new partition has the dead node 2.
+func startGrowthBesideDeadNode(t *testing.T) *fakeCluster {
+	c := startSettledCluster(t, 3)
+	c.stopNodes(2)
+	c.runFor(10 * time.Second)
+	c.addNodes(1)
+	c.runUntil("a pending placement", 3*time.Second, func() bool { return len(c.ring.Placements) == 2 })
+	return c
+}
+
+func (c *fakeCluster) hasNewWritePlacement() bool { return c.ring.GetWritePlacement().Number > 1 }
+
+func TestPlacementBesideADeadNodeWaitsForPairing(t *testing.T) {
+	c := startGrowthBesideDeadNode(t)
+	c.assertUnchangedFor(pairingDelay)
+	c.runUntil("a writable placement", time.Second, c.hasNewWritePlacement)
+}
+
+func TestPlacementWaitsAtMostSixSecondsForPairing(t *testing.T) {
+	c := startGrowthBesideDeadNode(t)
+	c.editStatus = func(_ model.NodeID, status *ring.ReplicaStatus) { status.IsInSync = false }
+	c.assertUnchangedFor(5500 * time.Millisecond)
+	c.runUntil("a writable placement", time.Second, c.hasNewWritePlacement)
+}
+
+func TestClusterGrowsBesideADeadNodeWhileAnotherStalls(t *testing.T) {
+	c := startGrowthBesideDeadNode(t)
+	for stallCount := 0; !c.hasNewWritePlacement(); stallCount++ {
+		if stallCount == 5 {
+			t.Fatalf("expected a writable placement after %d stalls, actual %+v", stallCount, c.ring.State)
+		}
+		c.stopNodes(1)
+		c.runFor(2 * time.Second)
+		c.nodes[1].stoppedAt = time.Time{}
+		c.runFor(2500 * time.Millisecond)
+	}
 }
 
 func TestPartitionsWithoutQuorumWaitForTheOperator(t *testing.T) {

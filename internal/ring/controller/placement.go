@@ -65,14 +65,18 @@ func (d *decision) resolvePendingPlacement() {
 	}
 	elapsed, added := d.pendingTimer.getElapsed(d.now, newest.Number), d.selectNewPartitions(newest)
 	// The replacement of a partition that refuses pushes does not wait.
-	awaitsPairing := elapsed < pairingTimeout && !slices.ContainsFunc(d.next.GetPlacementPartitions(d.next.GetWritePlacement()), d.lacksWriteQuorum)
+	awaitsPairing := d.abandonedDuration+elapsed < pairingTimeout &&
+		!slices.ContainsFunc(d.next.GetPlacementPartitions(d.next.GetWritePlacement()), d.lacksWriteQuorum)
 	areReady := !slices.ContainsFunc(added, func(partition ring.Partition) bool {
 		return !d.replies.hasQuorum(partition, isReady) || awaitsPairing && d.isPairing(partition)
 	})
 	if areReady && d.countLaggingPartitions(newest.Number) <= maxLaggingPartitions {
-		newest.Writable = true
-	} else if elapsed >= pendingTimeout || slices.ContainsFunc(added, d.lacksReachableQuorum) {
+		newest.Writable, d.abandonedDuration = true, 0
+	} else if elapsed >= pendingTimeout {
+		d.next.Placements, d.abandonedDuration = d.next.Placements[:newestIndex], 0
+	} else if slices.ContainsFunc(added, d.lacksReachableQuorum) {
 		d.next.Placements = d.next.Placements[:newestIndex]
+		d.abandonedDuration += elapsed
 	}
 }
 

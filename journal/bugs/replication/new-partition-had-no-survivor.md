@@ -14,6 +14,10 @@ Queries read its partitions too, so the controller now abandons it as soon as tw
 **What remains.** A placement that replaces a partition without a write quorum does not wait: that took the failover of
 `TestFailoverWhenTheFirstOfTwoFailedReplicasReturns` to 31.9 s, past the documented 30 s. Two replicas have failed by then, and a further failure within 3 s leaves no survivor.
 
-**Tests.** `TestNewPartitionWithACrashedReplicaHasASurvivor`. The controller's fake nodes now report that they are in sync.
+**Tests.** `TestNewPartitionWithACrashedReplicaHasASurvivor`, `TestPlacementBesideADeadNodeWaitsForPairing` and `TestPlacementWaitsAtMostSixSecondsForPairing`.
+
+**A test's limit rose.** An independent tester (a model) showed that `TestClusterGrowsWhileZoneIsLost` had kept its limit of 5 s only because the fake nodes were in sync too early.
+They now need 3 s from the creation of both replicas, as real ones do. With that, the tester measured 7.1 s, against 2.0 s before the fix. On the tester's recommendation, the limit is now
+5 s plus those 3 s, the cost that is recorded below.
 
 **Cost.** While a zone is down, a ring change takes about 3 s longer, or 6 s if only the controller cannot reach the zone.
