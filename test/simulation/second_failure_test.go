@@ -233,7 +233,7 @@ func TestRestartWithoutALinkLeavesANodeReadyIfEachShardHasAnotherPartition(t *te
 }
 
 // B gets no summary of A, but its pushes reach A.
-func TestRestartWithoutInboundSummariesLeavesANodeReady(t *testing.T) {
+func TestMissingInboundSummariesBlockNoShard(t *testing.T) {
 	s := newTrap(t, 3)
 	s.stopController()
 	s.setDelay(summaryMessage, func(from, to int) time.Duration {

@@ -8,9 +8,9 @@ Among three, a pause of any node for 6 s made it ready for good, while its pushe
 **Cause.** One blocked partition was enough, although a push then uses another of its shard. The check ran only until it first passed, which it does while the third replica's summary is stale.
 
 **Fix.** The node is unready only if at least three partitions of the write placement, the smallest shard, are blocked. The check continues after the start.
-It ignores a peer that still takes this node's RPCs: with only the other direction cut, B took every push, and was unready too.
+It ignores a peer that still takes this node's RPCs, since pushes then succeed. A node that this peer cannot reach at its start stays unready by the older check of its address.
 
-**Tests.** `TestRestartWithoutALinkLeavesANodeReadyIfEachShardHasAnotherPartition` and `TestRestartWithoutInboundSummariesLeavesANodeReady`.
+**Tests.** `TestRestartWithoutALinkLeavesANodeReadyIfEachShardHasAnotherPartition` and `TestMissingInboundSummariesBlockNoShard`.
 `TestRestartWithoutALinkToTheControllerLeavesANodeWritingOrUnready` shows that the condition returns after a pause. That `/ready` follows it was checked only by the tester's script, on real processes.
 
 **Cost.** B is ready while one of its two peers is paused, as it is beside a crashed one. It is unready if a shard could consist of blocked partitions, even if no tenant has that shard.
