@@ -36,6 +36,8 @@ type notification struct {
 	Annotations map[string]string `json:"annotations"`
 	StartsAt    time.Time         `json:"startsAt"`
 	EndsAt      time.Time         `json:"endsAt"`
+	// IsCopied is set for a resolution from another node, which is not replayed.
+	IsCopied bool `json:"-"`
 }
 
 // resolution is the last notification of an alert.
@@ -58,7 +60,7 @@ func (g *groupRunner) newNotification(rule Rule, alert Alert, stateTime, endTime
 	if startTime.After(stateTime) {
 		startTime = stateTime
 	}
-	return notification{addTenantLabel(alert.Labels, g.tenant), alert.Annotations, startTime, endTime}
+	return notification{addTenantLabel(alert.Labels, g.tenant), alert.Annotations, startTime, endTime, false}
 }
 
 // advanceResolutions returns the resolutions after previous has become alerts. The earlier ones fill at most half of the
@@ -210,8 +212,8 @@ func (s *alertSender) getSentTime() time.Time {
 
 // isUnsentResolution reports whether item has recently ended an alert that no node has sent as firing, as in a catch-up.
 func (s *alertSender) isUnsentResolution(state *groupState, item notification) bool {
-	return item.StartsAt.After(s.getSentTime()) && item.StartsAt.After(state.predecessorTime) && item.StartsAt.Before(item.EndsAt) &&
-		!item.EndsAt.After(state.time) && state.time.Sub(item.EndsAt) <= catchUpWindow
+	return !item.IsCopied && item.StartsAt.After(s.getSentTime()) && item.StartsAt.After(state.predecessorTime) &&
+		item.StartsAt.Before(item.EndsAt) && !item.EndsAt.After(state.time) && state.time.Sub(item.EndsAt) <= catchUpWindow
 }
 
 // hasUnsavedReplay reports whether the stored alerts precede an unsent resolution of state.

@@ -84,3 +84,22 @@ func TestGroupWithFailedQueriesResendsWhileTheSettingsAreDamaged(t *testing.T) {
 		require.Equal(c.t, false, slices.Contains(c.listStates("a"), false))
 	})
 }
+
+func TestTakeoverSendsAResolutionThatTheFailedNodeHasOnlyStored(t *testing.T) {
+	// The delays cover a copy from before and from after the end of the alert.
+	for delay := 500 * time.Millisecond; delay < 5*time.Second; delay += time.Second {
+		var endTime atomic.Pointer[time.Time]
+		runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
+			group := newGroupWithInterval(testInterval)
+			c.storeGroup(group)
+			time.Sleep(time.Until(getSchedule(group).getFollowingTime(time.Now().Add(30 * time.Second))))
+			c.hungReceivers["first.invalid"].set(true)
+			endTime.Store(new(time.Now()))
+			time.Sleep(testInterval + delay)
+			c.nodes[0].stop()
+			c.hungReceivers["first.invalid"].set(false)
+			time.Sleep(maxDeliveryDelay)
+			require.Equal(c.t, []bool{true, false}, c.listStates("a"))
+		})
+	}
+}

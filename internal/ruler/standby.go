@@ -69,12 +69,15 @@ type groupCopy struct {
 	SentTime time.Time `json:"sent_time"`
 	// InitialETag is groupState.initialETag.
 	InitialETag bucket.ETag `json:"initial_etag"`
+	// Resolutions is groupState.resolutions, which the stored alerts lack.
+	Resolutions map[string]resolution `json:"resolutions"`
 }
 
 // evaluatedAlerts is the latest result of a group that rests on a successful query of any node. It is immutable.
 type evaluatedAlerts struct {
 	storedAlerts
 	initialETag bucket.ETag
+	resolutions map[string]resolution
 	// digest changes when needsSave would hold.
 	digest uint64
 }
@@ -88,7 +91,7 @@ func (g *groupRunner) shareState(state *groupState) {
 	if state.summary.hasPending {
 		digest += uint64(state.time.Truncate(pendingSaveInterval).Unix())
 	}
-	g.store.evaluated.Store(&evaluatedAlerts{storedAlerts{state.time, state.alerts}, state.initialETag, digest})
+	g.store.evaluated.Store(&evaluatedAlerts{storedAlerts{state.time, state.alerts}, state.initialETag, state.resolutions, digest})
 }
 
 // serveCopies returns a copy of the tenants of request that this node evaluates.
@@ -118,7 +121,10 @@ func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAd
 			return encoded, false
 		}
 		sentTime := *runner.store.sentTime.Load()
-		groups[runner] = groupCopy{Namespace: runner.id.namespace, Alerts: evaluated.storedAlerts, SentTime: sentTime, InitialETag: evaluated.initialETag}
+		groups[runner] = groupCopy{
+			Namespace: runner.id.namespace, Alerts: evaluated.storedAlerts, SentTime: sentTime, InitialETag: evaluated.initialETag,
+			Resolutions: evaluated.resolutions,
+		}
 		encoded.Digest += xxh3.HashStringSeed(runner.store.key, runner.store.writerID^runner.text.digest.Lo^evaluated.digest^uint64(sentTime.Unix())<<32)
 	}
 	if encoded.Digest == knownDigest || !mayAddData {
@@ -359,4 +365,25 @@ func (g *groupRunner) adoptCopy(copied *groupCopy) {
 		g.adoptAlerts(object)
 		g.state.copyTime = object.Time
 	}
+	g.adoptResolutions(copied)
+}
+
+// adoptResolutions adds the resolutions of copied, and of its alerts that have ended since. The other node may have stored the end of
+// an alert without sending it.
+func (g *groupRunner) adoptResolutions(copied *groupCopy) {
+	resolutions, now := map[string]resolution{}, g.config.Clock.Now()
+	for labels, item := range copied.Resolutions {
+		if !item.EndsAt.After(g.state.time) {
+			item.IsCopied, item.size = true, Alert{Labels: item.Labels, Annotations: item.Annotations}.measureBytes()
+			item.expiresAt = time.Now().Add(item.EndsAt.Sub(now) + g.getAlertLifetime() + resendInterval)
+			resolutions[labels] = item
+		}
+	}
+	maps.Copy(resolutions, g.state.resolutions)
+	var earlier groupAlerts
+	if copied.Alerts.Time.Before(g.state.time) && g.published.Load() == nil {
+		earlier = copied.Alerts.Rules
+	}
+	g.state.resolutions = resolutions
+	g.state.resolutions = g.advanceResolutions(earlier, g.state.alerts, g.state.time)
 }

@@ -1,0 +1,14 @@
+# A takeover lost a resolution that was stored but not sent
+
+**Found by** the developers (models), with the seeded test of three rulers under crashes and a slow bucket.
+
+**How it showed.** If the evaluator failed between storing the end of an alert and sending it, Alertmanager kept the alert until it expired after 4 minutes.
+A slow bucket or receiver makes that time last for seconds.
+
+**Cause.** Neither the stored alerts nor a copy had the resolutions.
+
+**Fix.** A copy has them, and a takeover also resolves each alert of a copy that the later stored alerts lack.
+
+**Cost.** A copy is larger, and a successor repeats resolutions that were already sent. It needs cluster version 2 and a copy that fits.
+
+**Test.** `TestTakeoverSendsAResolutionThatTheFailedNodeHasOnlyStored`.
