@@ -2,7 +2,7 @@
 
 **Found by** independent testers (models) who deleted parts of fixes, and by a review of the changes to tests.
 
-Each result below comes from a run with the named rule removed. `scripts/check-mutations` has these mutations, except the three marked with *.
+Each result below comes from a run with the named rule removed. `scripts/check-mutations` has these mutations, except the four marked with *.
 
 ## Rules without a test
 
@@ -40,9 +40,11 @@ They have scripted tests, which were not mutated again.
 | `TestCorruptWALIsRepairedFromPeers` restarts a third node | It fails if a failed read starts no repair* |
 | `TestFlushFailsIfTwoNodesStopAtOnce` pauses a node first | It fails if one replica counts as a quorum* |
 | The upgrade checker exempts a superseded process | `TestRandomFaults` fails if a finalization ignores the members' versions* |
-| `runWithEachDamage` clears the disk caches | Not mutated. An intact cached copy hides the damage, so the test needs that to read the object |
+| `runWithEachDamage` clears the disk caches | `TestDamagedObjectIsNamedByQueriesAndVerification` fails if a frame needs no checksum* |
 | The simulated operator recreates an empty root | That hides an open bug, which `TestDeletedEmptyManifestIsRebuiltThroughAnyNode` shows |
 
 ## What CI omits
 
 CI is unchanged. It only matches the texts of the mutations, and skips the `fastlz` tests on a CPU without AVX-512.
+Its `-race` step skips three slow tests. Run once with `-race`, these passed: `TestLargestPagesOfOneTimestamp` (24 s), and the seeds 0 and 1 of
+`TestMetricsCountEachEntryOnce` (of 32) and of `TestAggregationInPassesCountsEachEntryOnce` (of 6), with up to 64 s for one seed.
