@@ -10,7 +10,9 @@ ended within 2 s.
 
 **Fix.** A delivery starts again at most once, and then sends and replays. Reads that only failed queries require take at most a fifth of a group's time.
 
-**Cost.** With a slow bucket, two nodes that evaluate at once may both replay a short alert.
+**Cost.** The confirmation still spaces the resends by 64 to 70 s at 1.8 s of latency. If two nodes evaluate at once, both may replay a short alert, or one
+may replay it just after the other has sent its resolution; it is resolved again a second later. Seed 89 of the seeded test of outages shows that in about a
+third of its runs. Before, that alert was at times never sent as firing.
 
 **Tests.** `TestNewAlertIsSentAndRepeatedWhileTheBucketIsSlow` and `TestAlertOfOneEvaluationIsSentAsFiringWhileTheBucketIsSlow` fail without the fix.
 `TestThreeRulersAgreeWithAnIdealEvaluatorWhileTheBucketIsSlow` adds random latencies.
