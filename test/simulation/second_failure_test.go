@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
@@ -154,35 +155,59 @@ func (s *trap) waitForWriteQuorums() error {
 	return nil
 }
 
-// The failed zone is the largest, so the failed nodes may be the majority. Each digit of zones is the zone of one node.
+// newFailedZoneTrap returns a cluster whose zone 0 has been down for 15 s. Each digit of zones is the zone of one node.
+func newFailedZoneTrap(t *testing.T, zones string) *trap {
+	s := newTrap(t, 3)
+	var failedHosts []int
+	for host, zone := range zones {
+		if host >= len(s.deployments) {
+			s.addNode()
+			s.deployments[host].zone = "zone-" + string(zone)
+			s.restartOn(host, s.getDisk(host))
+		}
+		if zone == '0' {
+			failedHosts = append(failedHosts, host)
+		}
+	}
+	s.require("each node has a partition", s.runUntil(time.Minute, func() bool {
+		r := s.readRing().Ring
+		return len(r.Placements) == 1 && len(r.Partitions) == len(zones)
+	}))
+	s.runFor(5 * time.Second)
+	s.killNodes(failedHosts...)
+	s.runFor(15 * time.Second)
+	return s
+}
+
+// The failed zone is the largest, so the failed nodes may be the majority.
 func TestFailoverAfterTheLargestZoneAndThenANode(t *testing.T) {
 	for _, zones := range []string{"0120120", "01201201", "0120110", "01201200"} {
 		for _, victim := range []int{1, 2} {
 			t.Run(fmt.Sprint(zones, " node ", victim), func(t *testing.T) {
-				s := newTrap(t, 3)
-				var failedHosts []int
-				for host, zone := range zones {
-					if host >= len(s.deployments) {
-						s.addNode()
-						s.deployments[host].zone = "zone-" + string(zone)
-						s.restartOn(host, s.getDisk(host))
-					}
-					if zone == '0' {
-						failedHosts = append(failedHosts, host)
-					}
-				}
-				s.require("each node has a partition", s.runUntil(time.Minute, func() bool {
-					r := s.readRing().Ring
-					return len(r.Placements) == 1 && len(r.Partitions) == len(zones)
-				}))
-				s.runFor(5 * time.Second)
-				s.killNodes(failedHosts...)
-				s.runFor(15 * time.Second)
+				s := newFailedZoneTrap(t, zones)
 				s.killNodes(victim)
 				s.checkError(s.waitForWriteQuorums())
 				s.checkError(s.retryQuery())
 			})
 		}
+	}
+}
+
+// The failed zone is the majority, so each controller is due to resign before a survivor has waited for the empty replica.
+func TestFailoverAfterAMajorityZoneAndThenAnEmptyDisk(t *testing.T) {
+	for delay := time.Duration(0); delay < 12*time.Second; delay += 2 * time.Second {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := newFailedZoneTrap(t, "0120100")
+			s.runFor(delay)
+			oldIDs := s.readRing().Ring.GetWritePlacement().Partitions
+			s.restartOn(2, newDisk())
+			s.require("the partitions are replaced", s.runUntil(failoverTimeout, func() bool {
+				return !slices.ContainsFunc(s.readRing().Ring.GetWritePlacement().Partitions, func(id model.PartitionID) bool {
+					return slices.Contains(oldIDs, id)
+				})
+			}))
+			s.checkError(s.retryQuery())
+		})
 	}
 }
 
@@ -205,6 +230,28 @@ func TestNewPartitionWithACrashedReplicaHasASurvivor(t *testing.T) {
 			t.Errorf("isWritable = %v: queries have failed for %v, expected at most 10s", isWritable, s.now-failureTime)
 		}
 	}
+}
+
+// Queries read a pending placement, and only the next controller abandons it. That has the lease after 10 s.
+func TestQueriesContinueIfTheControllerFailsDuringARingChange(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeEntry(s.client, s.partition)
+	s.killNodes(2)
+	s.runFor(20 * time.Second)
+	s.addNode()
+	s.require("the ring has a pending placement", s.runUntil(time.Minute, func() bool { return len(s.readRing().Ring.Placements) == 2 }))
+	s.runFor(time.Second)
+	s.stopController()
+	s.killNodes(1)
+	s.runFor(5 * time.Second)
+	knownbug.Expect(t, "A controller that fails during a ring change delays queries", func() error {
+		return s.runTask(s.client.process, time.Minute, func() error {
+			s.checkError(s.client.refreshRing())
+			return s.client.runQuery("a", trapRange)
+		})
+	})
+	s.electsController = true
+	s.checkError(s.retryQuery())
 }
 
 // isNodeReady evaluates the conditions of /ready that depend on the replicas of host.

@@ -86,6 +86,8 @@ type Controller struct {
 	unreachableSince map[model.NodeID]time.Time
 	// survivorSince holds the partitions that have a survivor, and unreleasedSince those for which hasUnreleasedReplica is true.
 	survivorSince, unreleasedSince map[model.PartitionID]time.Time
+	// hasCatchingUpPeer means that a survivor waits for a reachable peer, for at most catchUpTimeout.
+	hasCatchingUpPeer bool
 	// isolatedSince is zero while the controller reaches most nodes.
 	isolatedSince time.Time
 	pendingTimer  placementTimer
@@ -195,7 +197,12 @@ func (c *Controller) GetMinRoundDelay() time.Duration {
 
 // ShouldResign reports whether most nodes have been unreachable for so long that another node should get the lease.
 func (c *Controller) ShouldResign(now time.Time) bool {
-	return !c.isolatedSince.IsZero() && now.Sub(c.isolatedSince) >= isolationTimeout
+	timeout := isolationTimeout
+	if c.hasCatchingUpPeer {
+		// A successor would restart catchUpTimeout, and resign before its end too. The factor leaves time for the rounds.
+		timeout += 2 * catchUpTimeout
+	}
+	return !c.isolatedSince.IsZero() && now.Sub(c.isolatedSince) >= timeout
 }
 
 // haveAllAcknowledged reports whether every target replied, with the version of r.

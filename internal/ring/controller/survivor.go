@@ -102,6 +102,7 @@ func (s replySet) hasUnreleasedReplica(partition ring.Partition) bool {
 func (d *decision) findUnwritablePartitions() {
 	survivorSince, unreleasedSince := d.survivorSince, d.unreleasedSince
 	d.survivorSince, d.unreleasedSince = map[model.PartitionID]time.Time{}, map[model.PartitionID]time.Time{}
+	d.hasCatchingUpPeer = false
 	for _, partition := range d.next.GetPlacementPartitions(&d.next.Placements[len(d.next.Placements)-1]) {
 		isDue, isReleaseOverdue := false, false
 		if d.replies.hasUnreleasedReplica(partition) {
@@ -113,6 +114,7 @@ func (d *decision) findUnwritablePartitions() {
 		} else if d.replies.findSurvivor(partition, isReady) != "" {
 			d.survivorSince[partition.ID] = cmp.Or(survivorSince[partition.ID], d.now)
 			isDue = d.now.Sub(d.survivorSince[partition.ID]) >= catchUpTimeout
+			d.hasCatchingUpPeer = d.hasCatchingUpPeer || !d.lacksReachableQuorum(partition)
 		}
 		if isDue {
 			d.unwritablePartitions = append(d.unwritablePartitions, partition)
