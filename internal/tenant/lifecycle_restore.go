@@ -76,6 +76,15 @@ func NewLaterSettings(backup, later *Registry, isSameCluster, isDescendant bool)
 	if s.later.root.Version < s.backup.root.Version {
 		return nil, fmt.Errorf("it is older than the backup: its settings have version %d, and the backup's %d", s.later.root.Version, s.backup.root.Version)
 	}
+	// A repetition only extends a request, so an earlier end proves that later descends from an earlier copy.
+	for tenant, lifecycle := range s.backup.selectLifecycles(func(DeleteRequest) bool { return true }) {
+		laterLifecycle := s.later.getLifecycle(tenant)
+		for _, request := range lifecycle.DeleteRequests {
+			if index := laterLifecycle.findRequest(request.ID); index >= 0 && laterLifecycle.DeleteRequests[index].End < request.End {
+				return nil, fmt.Errorf("it is older than the backup: its delete request %s of tenant %q ends earlier", request.ID, tenant)
+			}
+		}
+	}
 	return s, nil
 }
 

@@ -18,8 +18,11 @@ const (
 	// One in wordsPerDifference words of a line may differ from its pattern.
 	wordsPerDifference = 5
 	// delimiterCharacters is the content of a character class.
-	delimiterCharacters = `\s=:,;"'(){}\[\]|&?`
-	wordExpression      = `[^` + delimiterCharacters + `]+`
+	delimiterCharacters    = `\s=:,;"'(){}\[\]|&?`
+	wordExpression         = `[^` + delimiterCharacters + `]+`
+	furtherLinesExpression = `(?:` + wordExpression + `|(?:` + wordExpression + `)?[` + delimiterCharacters + `]*\n[\s\S]*)`
+	// If maxPrefixBytes have one word at most, then that or the delimiters take half of them, which is at least 128 characters.
+	longPrefixExpression = `(?:[^` + delimiterCharacters + `]{128}|(?:` + wordExpression + `)?[` + delimiterCharacters + `]{128})[\s\S]*`
 )
 
 var (
@@ -53,10 +56,12 @@ func (p *Pattern) FormatRegexp() string {
 	for index, word := range p.words {
 		expression := regexp.QuoteMeta(word)
 		switch isLast := index == len(p.words)-1; {
+		case isLast && p.extent == extentAnyText && index == 0 && p.delimiters[0] == "":
+			expression = `(?:` + furtherLinesExpression + `|` + longPrefixExpression + `)`
 		case isLast && p.extent == extentAnyText:
 			expression = `[\s\S]+`
 		case isLast && p.extent == extentFurtherLines:
-			expression = `(?:` + wordExpression + `|(?:` + wordExpression + `)?[` + delimiterCharacters + `]*\n[\s\S]*)`
+			expression = furtherLinesExpression
 		case word == placeholder:
 			expression = wordExpression
 		}

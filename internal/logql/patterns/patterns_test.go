@@ -60,3 +60,14 @@ func TestRegexpOfAPatternMatchesNoLineWithOtherDelimiters(t *testing.T) {
 		}
 	}
 }
+
+func TestRegexpOfALongWordMatchesNoOrdinaryLine(t *testing.T) {
+	for _, line := range []string{strings.Repeat("a", 2000), strings.Repeat("\U0001F600", 300), strings.Repeat(" ", 2000) + "a", "a" + strings.Repeat("=", 2000)} {
+		set := Set{}
+		set.AddLine("7")
+		expression := regexp.MustCompile(set.AddLine(line).FormatRegexp())
+		if !expression.MatchString(line) || expression.MatchString("served the request <_>") {
+			t.Errorf("expected %s to match %.20q, and no line of several short words", expression, line)
+		}
+	}
+}

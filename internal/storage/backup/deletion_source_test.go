@@ -41,6 +41,26 @@ func TestDeletionSourceMustRecordEachCancellation(t *testing.T) {
 	requireErrorIs(t, checkSource(descendant, false), nil)
 }
 
+func TestDeletionSourceMustHaveEachExtensionOfARequest(t *testing.T) {
+	t.Parallel()
+	cluster, backups, ctx, start := startCluster(t), startBucket(t), t.Context(), time.Now()
+	store, err := tenant.NewStore(tenant.Config{Bucket: cluster})
+	requireErrorIs(t, err, nil)
+	for _, now := range []time.Time{start, start.Add(time.Second)} {
+		_, err := store.AddDeleteRequest(ctx, "acme", model.Deletion{Query: `{app="a"}`, TimeRange: model.TimeRange{Max: now.UnixNano()}}, now)
+		requireErrorIs(t, err, nil)
+		requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	}
+	branch := backups.openPath("logs/branch")
+	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1}), nil)
+	_, _, err = tenant.NewRegistry(branch).CreateToken(ctx, "other", []tenant.Scope{tenant.ScopeRead}, "")
+	requireErrorIs(t, err, nil)
+	for _, isTrusted := range []bool{false, true} {
+		options := RestoreOptions{BackupNumber: 2, DeletionSource: branch, IsDeletionSourceTrusted: isTrusted}
+		requireErrorContains(t, backups.restoreBackup(backups.openPath("logs/restored"), options), "ends earlier")
+	}
+}
+
 func TestFormerBucketOfAMoveIsNoDeletionSource(t *testing.T) {
 	t.Parallel()
 	cluster, backups, ctx := startCluster(t), startBucket(t), t.Context()

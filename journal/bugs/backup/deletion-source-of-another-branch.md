@@ -15,3 +15,7 @@ salvage of the interim cluster, whose identity does not name the earlier backup.
 **Cost.** A true descendant needs `--force` if an earlier release canceled the request, or if the record was evicted or lost in a repair.
 
 **Tests.** `TestDeletionSourceMustRecordEachCancellation`, `TestFormerBucketOfAMoveIsNoDeletionSource`.
+
+**A remainder.** A second tester repeated an open-ended request between the two backups. The interim cluster had its earlier end, which the restore took, so seven deleted lines
+returned. Such a source is now refused as older, also with `--force` (`TestDeletionSourceMustHaveEachExtensionOfARequest`, which failed without the fix). By reading, a
+source of an earlier branch can still add a request that was canceled before the backup; that request is listed, and can be canceled again.

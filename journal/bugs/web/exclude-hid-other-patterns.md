@@ -18,3 +18,6 @@
 - After `| drop pod` or `| keep app`, the appended `!~` became a matcher of that stage, and excluded nothing. The filter now precedes such a stage.
 
 **Tests.** "a pattern shares its row with the patterns whose lines it matches" and "Exclude filters lines after drop and keep". Both failed without the fix.
+
+A second tester found that one line of a single word of over 1,024 bytes then merged all rows, since its expression matched any text. Its Exclude had always hidden every line.
+That expression now requires a long word, or a long run of delimiters (`TestRegexpOfALongWordMatchesNoOrdinaryLine`, which failed without the fix).
