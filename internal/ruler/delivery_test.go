@@ -180,6 +180,30 @@ func TestGroupThatIsSlowerThanItsIntervalFiresAfterFor(t *testing.T) {
 	})
 }
 
+// A slow failure and a slow success make the group skip the evaluation at which the series is absent.
+func TestEvaluationThatIsSkippedAfterASlowFailureDoesNotCountTowardFor(t *testing.T) {
+	var failureTime atomic.Pointer[time.Time]
+	runCluster(t, func(instant time.Time) []string {
+		switch instant.Sub(*failureTime.Load()) / testInterval {
+		case 0:
+			time.Sleep(testInterval + time.Second)
+			return []string{"duplicate", "duplicate"}
+		case 1:
+			time.Sleep(2 * testInterval)
+			return []string{"a"}
+		case 3, 4, 5:
+			return []string{"a"}
+		}
+		return nil
+	}, func(c *testCluster) {
+		group := newTestGroup(0)
+		failureTime.Store(new(getSchedule(group).getFollowingTime(time.Now().Add(time.Minute))))
+		c.storeGroup(group)
+		time.Sleep(3 * time.Minute)
+		require.Equal(c.t, 0, len(c.listNotifications("first.invalid")))
+	})
+}
+
 func TestAlertOfAVerySlowGroupHasNotExpired(t *testing.T) {
 	runCluster(t, func(time.Time) []string {
 		time.Sleep(2 * alertLifetime)

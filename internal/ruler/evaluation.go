@@ -76,12 +76,14 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 		}
 		since, hasSucceeded := g.state.evaluatedSince[key]
 		unevaluatedDuration := g.getUnevaluatedDuration(evaluationTime)
-		if !hasSucceeded {
-			// The duration of a failed query covers no time, even in an overloaded group.
+		if !hasSucceeded || g.successCounts[index] < len(g.durations) {
+			// The duration of a failed query covers no time, and does not show that the group is overloaded.
 			unevaluatedDuration = max(evaluationTime.Sub(g.state.time)-g.group.getInterval(), 0)
 		}
 		alerts, outcome := g.evaluateAlertingRule(ctx, rule, g.state.alerts[key].delayPending(unevaluatedDuration), evaluationTime)
+		g.successCounts[index]++
 		if outcomes[index] = outcome; outcome.err != nil && !errors.Is(outcome.err, errSeriesLimit) {
+			g.successCounts[index] = 0
 			alerts = g.state.alerts[key].delayPending(evaluationTime.Sub(g.state.time))
 		} else if hasSucceeded && unevaluatedDuration == 0 {
 			evaluatedSince[key] = since

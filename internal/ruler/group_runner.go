@@ -51,6 +51,8 @@ type groupRunner struct {
 	textErr error
 	// durations are those of the last two evaluations.
 	durations [2]time.Duration
+	// successCounts holds, by the index of a rule, the number of its evaluations since its last failure.
+	successCounts []int
 	// stop ends run and waits for it.
 	stop func()
 }
@@ -85,7 +87,7 @@ func (r *groupResources) releaseMemory() {
 
 func (t *tenantRunner) newGroupRunner(id groupID, group Group, resources *groupResources) *groupRunner {
 	g := &groupRunner{tenantRunner: t, groupResources: resources, id: id, group: group, ruleKeys: getRuleKeys(group.Rules), changeSignal: wait.NewSignal()}
-	g.text = describeText(group)
+	g.text, g.successCounts = describeText(group), make([]int, len(group.Rules))
 	g.retainText()
 	g.workers.logger = t.config.Logger.With("tenant", t.tenant, "namespace", id.namespace, "group", id.name)
 	g.workers.signals = map[workerID]wait.Signal{}
