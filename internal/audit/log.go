@@ -45,6 +45,8 @@ type Config struct {
 type Log struct {
 	config       Config
 	saveRequests wait.Signal
+	// detachedSavesCanceled is closed during the stop, and ends the saves for which no caller waits.
+	detachedSavesCanceled chan struct{}
 	// saveLock guards unsaved, latest and takenCount.
 	saveLock *semaphore.Weighted
 	// unsaved holds the batches whose PUT has failed. It is repeated under the same key, so that no entry is stored twice.
@@ -63,7 +65,10 @@ type Log struct {
 
 // New returns a Log. It starts no goroutine.
 func New(config Config) *Log {
-	return &Log{config: config, saveRequests: wait.NewSignal(), saveLock: semaphore.NewWeighted(1), tenantBytes: map[string]int{}}
+	return &Log{
+		config: config, saveRequests: wait.NewSignal(), detachedSavesCanceled: make(chan struct{}),
+		saveLock: semaphore.NewWeighted(1), tenantBytes: map[string]int{},
+	}
 }
 
 // AddEntry sets the Time and the Node of entry, and records it. It does not wait for the bucket.
@@ -143,7 +148,14 @@ func (l *Log) SaveEntries(ctx context.Context) error {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		time.AfterFunc(detachedSaveTimeout, cancel)
+		go func() {
+			defer cancel()
+			select {
+			case <-result:
+			case <-l.detachedSavesCanceled:
+			case <-time.After(detachedSaveTimeout):
+			}
+		}()
 		return ctx.Err()
 	}
 }
@@ -174,7 +186,7 @@ func (l *Log) writeUnsavedBatches(ctx context.Context) error {
 	return nil
 }
 
-// Run saves the entries until ctx ends, and once more then.
+// Run saves the entries until ctx ends, and once more then. It must be called only once.
 func (l *Log) Run(ctx context.Context) error {
 	for wait.SleepInterruptibly(ctx, saveInterval, l.saveRequests) && wait.Sleep(ctx, operatorSaveDelay) {
 		if err := l.writePendingEntries(ctx); err == nil {
@@ -185,6 +197,8 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSaveTimeout)
 	defer cancel()
+	// A detached save with a stalled PUT would hold saveLock beyond lastSaveTimeout. One that is only slow can finish first.
+	defer time.AfterFunc(lastSaveTimeout/2, func() { close(l.detachedSavesCanceled) }).Stop()
 	if err := l.writePendingEntries(ctx); err != nil {
 		l.config.Logger.Warn("the latest audit entries of this process are only in its log", "error", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/goldentest"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 	"ringlog/internal/wait"
 )
@@ -181,5 +183,45 @@ func TestSaveOutlastsTheTimeoutOfItsCaller(t *testing.T) {
 		require.NoError(t, saveEntry())
 		objects.SetHook(nil)
 		require.Equal(t, 3, len(readActions(t, log, "")))
+	})
+}
+
+// addEntriesDuringStalledPut adds two entries whose callers time out, since the first PUT gets no response.
+func addEntriesDuringStalledPut(t *testing.T, log *Log, objects *buckettest.Memory) (lastErr error) {
+	var hasStalled atomic.Bool
+	objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, apply func() error) error {
+		if hasStalled.CompareAndSwap(false, true) {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return apply()
+	})
+	for _, action := range []string{"first", "second"} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		log.AddEntry(ctx, Entry{Tenant: "acme", Action: action}, false)
+		lastErr = log.SaveEntries(ctx)
+		cancel()
+	}
+	return lastErr
+}
+
+func TestStopSavesTheEntriesBehindAStalledPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, objects, _ := newTestLog()
+		_ = addEntriesDuringStalledPut(t, log, objects)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.NoError(t, log.Run(ctx))
+		actions := readActions(t, log, "")
+		time.Sleep(detachedSaveTimeout)
+		require.Equal(t, []string{"first", "second"}, actions)
+	})
+}
+
+func TestStalledPutDoesNotDelayLaterSaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, objects, _ := newTestLog()
+		knownbug.Expect(t, "A stalled PUT delays later audit entries", func() error { return addEntriesDuringStalledPut(t, log, objects) })
+		time.Sleep(2 * detachedSaveTimeout)
 	})
 }
