@@ -10,6 +10,7 @@ the longer retention raised its `arrival_end` above the value in the manifest.
 A deletion of the same expiry keeps its `arrival_end`.
 
 **Cost.** Until the repeated search has finished, a node of the previous release does not exempt a resend.
+That search [needs an upgraded owner](old-nodes-double-import-after-repair.md), and [two other cases](repair-loses-arrival-end-of-import.md) are open.
 
 **Tests.** `TestDeletionOfARepairAppliesOnlyAfterAPublicationAndASearch`, `TestUncheckedDeletionIsStoredAsAnEmptyRangeForThePreviousRelease`,
 `TestLongerRetentionKeepsTheArrivalEndOfADeletionForLateCopies`.
