@@ -180,61 +180,31 @@ func (f importFixture) pushTie(tenant, key string, offset int64, lines []string,
 	requireNoError(f.T, f.newClient(tenant).Push(f.Context(), batch.Encode(), key))
 }
 
-// exportSortedRows omits the header and the order.
-func (f importFixture) exportSortedRows(tenant string) []string {
-	return slices.Sorted(slices.Values(strings.Split(f.exportAll(tenant), "\n")[1:]))
-}
-
 func TestImportsOfLinesThatTheTenantHas(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
-	t.Run("exports with different filters store each line once", func(t *testing.T) {
-		f := importFixture{t, cluster.Nodes[0].HTTPURL}
-		f.pushTie("source", "", 100, []string{"started"}, model.Label{Name: model.DetectedLevelLabel, Value: "info"})
-		f.pushTie("source", "", 100, []string{"declined"}, model.Label{Name: model.DetectedLevelLabel, Value: "error"})
-		// These exceed two pushes, each of which has equal lines.
-		var lines []string
-		for index := range 500 {
-			lines = append(lines, []string{"paid", "shipped", "declined"}[index%3]+strings.Repeat("x", 4000))
-		}
-		f.pushTie("source", "", 1e6, lines)
-		f.pushTie("source", "", 2e6+1, lines)
-		filtered, complete := f.exportRange("source", `{app="a"} |= "declined"`, 0, importedDuration), f.exportAll("source")
-		f.requireImport("complete-first", complete)
-		f.requireImport("complete-first", filtered)
-		f.requireImport("filtered-first", filtered)
-		_, err := f.importRows("filtered-first", complete)
-		if err != nil && !strings.Contains(err.Error(), "another order") {
-			t.Errorf("the import has the error %v; expected at most another order", err)
-		}
-		knownbug.Expect(t, "An import after that of a filtered export reorders equal timestamps", func() error { return err })
-		cluster.flush(t)
-		cluster.compact(t, 0)
-		expected := f.exportSortedRows("source")
-		for _, tenant := range []string{"complete-first", "filtered-first"} {
-			if actual := f.exportSortedRows(tenant); !slices.Equal(expected, actual) {
-				t.Errorf("tenant %s has %d rows, which differ from the source's %d", tenant, len(actual), len(expected))
-			}
-		}
-	})
-	t.Run("only the stored lines of a fine clock are omitted", func(t *testing.T) {
-		f := importFixture{t, cluster.Nodes[1].HTTPURL}
-		for _, tenant := range []string{"keyed", "copy"} {
-			f.pushTie(tenant, "key", 1, []string{"keyed"})
-			f.pushTie(tenant, "", 2, []string{"tied", "tied", "other"})
-			f.pushTie(tenant, "", 3, []string{"level"}, model.Label{Name: model.DetectedLevelLabel, Value: "error"})
-			f.pushTie(tenant, "", 4, []string{"partial"})
-		}
-		f.pushTie("keyed", "", 2, []string{"late"})
-		f.pushTie("keyed", "key", 4, []string{"partial"})
-		f.requireImport("copy", f.exportAll("keyed"))
-		requireEqual(t, f.exportSortedRows("keyed"), f.exportSortedRows("copy"))
+	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	const title = "An import can repeat or reorder lines that the tenant has"
+	importAfterFilter := func(source, filter string) error {
+		target := fmt.Sprint(source, "-", len(filter))
+		f.requireImport(target, f.exportRange(source, `{app="a"}`+filter, 0, importedDuration))
+		_, err := f.importRows(target, f.exportAll(source))
+		return err
+	}
+	f.pushTie("ordered", "", 1e6, []string{"started", "declined"})
+	f.pushTie("leveled", "", 100, []string{"started"}, model.Label{Name: model.DetectedLevelLabel, Value: "info"})
+	f.pushTie("leveled", "", 100, []string{"declined"}, model.Label{Name: model.DetectedLevelLabel, Value: "error"})
+	for _, source := range []string{"ordered", "leveled"} {
+		requireNoError(t, importAfterFilter(source, ""))
+		knownbug.Expect(t, title, func() error { return importAfterFilter(source, ` |= "declined"`) })
+	}
 
-		f.pushTie("sender", "", 1, []string{"paid"}, model.Label{Name: "from", Value: "a"}, model.Label{Name: "to", Value: "b"})
-		f.pushTie("receiver", "", 1, []string{"paid"}, model.Label{Name: "from", Value: "b"}, model.Label{Name: "to", Value: "a"})
-		_, _ = f.importRows("receiver", f.exportAll("sender")) // The verification ignores the names, and reports a repetition.
-		requireEqual(t, 2, strings.Count(f.exportAll("receiver"), "paid"))
-	})
+	importOwnExport := func(tenant, key string) error {
+		f.pushTie(tenant, key, 1, []string{"line"})
+		_, err := f.importRows(tenant, f.exportAll(tenant))
+		return err
+	}
+	requireNoError(t, importOwnExport("unkeyed", ""))
+	knownbug.Expect(t, title, func() error { return importOwnExport("keyed", "key") })
 }
 
 func TestExportsBeforeAndAfterMovesHaveOneSource(t *testing.T) {

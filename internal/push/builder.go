@@ -29,8 +29,6 @@ type builder struct {
 	// defaultTimestamp is that of the entries without one. reset keeps it.
 	defaultTimestamp int64
 	isImport, hasKey bool
-	// firstOccurrence is the value of model.FirstOccurrenceName for the next entry, or 0.
-	firstOccurrence uint32
 	// hasEntryIDs is set if the metadata of every entry has an ID that the client chose.
 	hasEntryIDs bool
 
@@ -181,15 +179,12 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 		b.entries = growEntries(b.entries)
 	}
 	var origin uint64
-	var occurrence uint32
 	if b.isImport {
-		origin, occurrence, b.firstOccurrence = b.getImportLevelOrigin(&metadata, line), b.firstOccurrence, 0
+		origin = b.getImportLevelOrigin(&metadata, line)
 	} else {
 		origin = getLevelOrigin(&b.stream, &metadata, line)
 	}
-	b.entries = append(b.entries, model.Entry{
-		Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level, Origin: origin, Occurrence: occurrence,
-	})
+	b.entries = append(b.entries, model.Entry{Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level, Origin: origin})
 	b.streams[len(b.streams)-1].end = int32(len(b.entries))
 }
 

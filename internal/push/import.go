@@ -2,27 +2,12 @@ package push
 
 import (
 	"cmp"
-	"strconv"
 
 	"ringlog/internal/model"
-	"ringlog/internal/status"
 )
 
-const (
-	// importLevelShift is the position of the level in the Occurrence of an imported entry.
-	importLevelShift = 24
-	// maxFirstOccurrence keeps the occurrences of a push in the lower bits.
-	maxFirstOccurrence = 1<<importLevelShift - MaxEntries
-)
-
-// setFirstOccurrence reads the value of model.FirstOccurrenceName for the next entry.
-func (b *builder) setFirstOccurrence(text []byte) {
-	occurrence, err := strconv.ParseUint(string(text), 10, 32)
-	if err != nil || occurrence > maxFirstOccurrence {
-		b.fail(status.Errorf(status.InvalidArgument, "%s is %.20q; it must be a number up to %d", model.FirstOccurrenceName, text, maxFirstOccurrence))
-	}
-	b.firstOccurrence = uint32(occurrence)
-}
+// importLevelShift is the position of the level in the Occurrence of an imported entry. MaxEntries fits the lower bits.
+const importLevelShift = 24
 
 // getImportLevelOrigin is getLevelOrigin for LokiImport.
 func (b *builder) getImportLevelOrigin(metadata *metadataSummary, line []byte) uint64 {
@@ -36,16 +21,21 @@ func (b *builder) getImportLevelOrigin(metadata *metadataSummary, line []byte) u
 	return origin
 }
 
-// assignImportOrigins replaces assignOrigins for LokiImport. The occurrence distinguishes the equal entries of a stream and timestamp,
-// and includes the result of getImportLevelOrigin, so no identity depends on the push's other entries.
+// assignImportOrigins replaces assignOrigins for LokiImport. Its client sends all entries of a stream and timestamp in one push, so
+// the occurrence distinguishes them, and no origin depends on the push's other streams and timestamps.
 //
-// The entries share the origin keyHash, which keeps their order. Without a key, that is the origin in an agent's push with a fine clock.
+// The entries of a timestamp share an origin, which keeps their order. It is keyHash, or else the one that the first entry would have
+// in an agent's push with a fine clock. An entry's level goes into its occurrence if that origin does not represent it.
 func (b *builder) assignImportOrigins(keyHash uint64) {
 	for _, run := range b.runs {
+		var sharedLevelOrigin uint64
 		for index := range run.Entries {
 			entry := &run.Entries[index]
-			entry.Occurrence |= uint32(entry.Origin) << importLevelShift
-			entry.Origin = keyHash
+			if keyHash == 0 && entry.Position == 0 {
+				sharedLevelOrigin = entry.Origin
+			}
+			entry.Occurrence |= uint32(entry.Origin^sharedLevelOrigin) << importLevelShift
+			entry.Origin = cmp.Or(keyHash, sharedLevelOrigin)
 		}
 	}
 }

@@ -24,8 +24,8 @@ type importedEntry struct {
 	timestamp int64
 	line      []byte
 	metadata  model.Labels
-	// hash is the result of hashEntry, and pairsHash that of hashPairs.
-	hash, pairsHash uint64
+	// hash is the result of hashEntry.
+	hash uint64
 	// level is the result of findLevel.
 	level model.Level
 	// sectionIndex is that of importRun.
@@ -45,10 +45,7 @@ func newImportedEntry(parsed row, previousStream *importedStream, sectionIndex i
 			metadata[index].Name = name
 		}
 	}
-	return importedEntry{
-		stream, parsed.timestamp, bytes.Clone(parsed.line), metadata, hashEntry(string(parsed.line), metadata), hashPairs(parsed.metadata),
-		findLevel(metadata), sectionIndex,
-	}
+	return importedEntry{stream, parsed.timestamp, bytes.Clone(parsed.line), metadata, hashEntry(string(parsed.line), metadata), findLevel(metadata), sectionIndex}
 }
 
 func (e importedEntry) hasFineTimestamp() bool { return e.timestamp%int64(time.Millisecond) != 0 }
@@ -76,9 +73,6 @@ func hashLabels(labels model.Labels, omittedName string) (hash uint64) {
 	}
 	return hash
 }
-
-// hashPairs covers the names and values of the metadata of a row, without the level.
-func hashPairs(metadata model.Labels) uint64 { return hashLabels(metadata, model.DetectedLevelLabel) }
 
 // hashEntry omits what the server may add or change: the level, and the names of the metadata.
 func hashEntry(line string, metadata model.Labels) uint64 {

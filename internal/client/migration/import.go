@@ -40,8 +40,7 @@ type ImportResult struct {
 // The identities of the entries depend only on the rows, so a repeated import stores nothing twice. Entries that the server
 // rejects, or that fail the verification, do not stop it, and give an error at the end.
 func (i Import) PushRows(ctx context.Context, input io.Reader) (ImportResult, error) {
-	server := i.Server.WithStoredBytes()
-	r := importRun{Import: i, verifier: verifier{server: server, isStopped: i.SkipsVerification}, storedFilter: verifier{server: server, comparesNames: true}}
+	r := importRun{Import: i, verifier: verifier{server: i.Server.WithStoredBytes(), skipsComparison: i.SkipsVerification}}
 	err := r.pushInput(ctx, input)
 	if r.rejectedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the server rejected %d of %d lines; first cause: %s", r.rejectedCount, r.pushedCount, r.firstCause))
@@ -53,10 +52,9 @@ func (i Import) PushRows(ctx context.Context, input io.Reader) (ImportResult, er
 
 type importRun struct {
 	Import
-	parser rowParser
-	// storedFilter reads before each push, and verifier after it. Each has its own limit on the lines that it reads.
-	storedFilter, verifier verifier
-	encoder                pushEncoder
+	parser   rowParser
+	verifier verifier
+	encoder  pushEncoder
 
 	// batch holds the rows from firstNumber to lastNumber, which have batchBytes.
 	batch                   []importedEntry
@@ -186,7 +184,7 @@ func (r *importRun) pushBatch(ctx context.Context, next *importedEntry) error {
 			requests = append(requests, request)
 		}
 	} else if !isSkipped {
-		requests = r.encoder.encodeImportPushes(r.storedFilter.omitStoredEntries(ctx, r.batch), cmp.Or(r.export.TenantHash, r.export.Source))
+		requests = r.encoder.encodeImportPushes(r.verifier.omitAgentEntries(ctx, r.batch), cmp.Or(r.export.TenantHash, r.export.Source))
 	}
 	for _, request := range requests {
 		if err := r.sendPush(ctx, request); err != nil {

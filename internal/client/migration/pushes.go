@@ -3,14 +3,13 @@ package migration
 import (
 	"fmt"
 	"slices"
-	"strconv"
 
 	"ringlog/internal/client"
 	"ringlog/internal/model"
 )
 
-// maxPushBytes bounds a push, which stays below the 1 MiB that nginx accepts by default. It is part of the identity of the entries of
-// encodeLokiPush: with another value, a repeated import would store some of them again.
+// maxPushBytes bounds a push, which stays below the 1 MiB that nginx accepts by default. It and entryOverheadBytes are part of the
+// identity of the imported entries: with other values, a repeated import would store some of them again.
 const (
 	maxPushBytes       = 960 << 10
 	entryOverheadBytes = 32
@@ -59,47 +58,36 @@ type importPush struct {
 
 // encodeImportPushes is for a sorted batch that has all rows of its timestamps. source is from the export's header.
 //
-// An entry's identity is its content, its key, and its occurrence among the entries of its stream and timestamp.
-// So it does not depend on the other rows, and overlapping exports repeat nothing. An entry with a fine timestamp has no
+// An entry's identity is its content, its key, and its occurrence among the entries of its stream and timestamp, which therefore
+// share a push. So it does not depend on the other rows, and overlapping exports repeat nothing. An entry with a fine timestamp has no
 // key, like those that an agent has sent. The others have that of source, since equal lines of two sources are two events.
-// If the entries of a stream and timestamp exceed a push, each later part continues the occurrences of the earlier ones.
+// If the entries of a stream and timestamp exceed a push, each later part has its own key.
 func (p *pushEncoder) encodeImportPushes(batch []importedEntry, source string) (requests []client.Request) {
 	// pushesByPart holds the pushes of each index of a part. The order of their arrivals is the order of the parts.
 	var pushesByPart [][]*importPush
-	type pushKind struct {
-		key       string
-		partIndex int
-	}
-	lastPushes := map[pushKind]*importPush{}
+	lastPushes := map[string]*importPush{}
 	for _, run := range groupByStream(batch) {
 		labelBytes := len(run[0].stream.labels.String())
-		var earlierCounts map[uint64]int
 		for partIndex := 0; len(run) > 0; partIndex++ {
-			count, byteCount := measurePart(run, earlierCounts)
+			count, byteCount := measurePart(run)
 			var key string
-			if !run[0].hasFineTimestamp() {
-				key = "import-" + source
+			if !run[0].hasFineTimestamp() || partIndex > 0 {
+				key = fmt.Sprintf("import-%s-%d", source, partIndex)
 			}
 			if partIndex == len(pushesByPart) {
 				pushesByPart = append(pushesByPart, nil)
 			}
-			push := lastPushes[pushKind{key, partIndex}]
+			push := lastPushes[key]
 			if push == nil || push.byteCount+labelBytes+byteCount > maxPushBytes {
 				push = &importPush{key: key}
-				lastPushes[pushKind{key, partIndex}], pushesByPart[partIndex] = push, append(pushesByPart[partIndex], push)
+				lastPushes[key], pushesByPart[partIndex] = push, append(pushesByPart[partIndex], push)
 			}
 			if len(push.entries) == 0 || push.entries[len(push.entries)-1].stream.hash != run[0].stream.hash {
 				push.byteCount += labelBytes
 			}
-			for _, entry := range run[:count] {
-				entry.metadata = entry.getImportMetadata(earlierCounts)
-				push.entries = append(push.entries, entry)
-			}
-			push.byteCount += byteCount
-			if count < len(run) && run[count].timestamp == run[0].timestamp {
-				earlierCounts = addOccurrences(earlierCounts, run[:count])
-			} else {
-				partIndex, earlierCounts = -1, nil
+			push.entries, push.byteCount = append(push.entries, run[:count]...), push.byteCount+byteCount
+			if count < len(run) && run[count].timestamp != run[0].timestamp {
+				partIndex = -1
 			}
 			run = run[count:]
 		}
@@ -108,26 +96,6 @@ func (p *pushEncoder) encodeImportPushes(batch []importedEntry, source string) (
 		requests = append(requests, client.NewImportRequest(p.encodeBody(push.entries), push.key))
 	}
 	return requests
-}
-
-// addOccurrences counts part in counts, which may be nil. Entries that the server takes for equal have one importedEntry.hash, so
-// a later part never repeats an identity.
-func addOccurrences(counts map[uint64]int, part []importedEntry) map[uint64]int {
-	if counts == nil {
-		counts = map[uint64]int{}
-	}
-	for _, entry := range part {
-		counts[entry.hash]++
-	}
-	return counts
-}
-
-// getImportMetadata takes the result of addOccurrences for the earlier parts of e's stream and timestamp.
-func (e importedEntry) getImportMetadata(earlierCounts map[uint64]int) model.Labels {
-	if count := earlierCounts[e.hash]; count > 0 {
-		return append(slices.Clip(e.metadata), model.Label{Name: model.FirstOccurrenceName, Value: strconv.Itoa(count)})
-	}
-	return e.metadata
 }
 
 // groupByStream keeps the order of the entries of each stream.
@@ -144,10 +112,10 @@ func groupByStream(entries []importedEntry) (runs [][]importedEntry) {
 }
 
 // measurePart returns the size of the longest prefix of run that has one timestamp and fits a push. That is at least one entry.
-func measurePart(run []importedEntry, earlierCounts map[uint64]int) (count, byteCount int) {
+func measurePart(run []importedEntry) (count, byteCount int) {
 	for ; count < len(run) && run[count].timestamp == run[0].timestamp; count++ {
 		entryBytes := entryOverheadBytes + len(run[count].line)
-		for _, pair := range run[count].getImportMetadata(earlierCounts) {
+		for _, pair := range run[count].metadata {
 			entryBytes += len(pair.Name) + len(pair.Value)
 		}
 		if count > 0 && byteCount+entryBytes > maxPushBytes {

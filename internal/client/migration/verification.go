@@ -23,8 +23,8 @@ var errTooManyOtherLines = errors.New("the tenant has too many other lines in th
 type verifier struct {
 	server    *client.Client
 	isStopped bool
-	// comparesNames distinguishes entries that differ only in the names of their metadata.
-	comparesNames bool
+	// skipsComparison leaves only omitAgentEntries.
+	skipsComparison bool
 	// pending holds the entries whose timestamp continues in the next batch.
 	pending               []importedEntry
 	entryCount, readCount int64
@@ -81,7 +81,7 @@ func (v *verifier) getError() error {
 
 // verifyBatch checks batch, which is stored. next is the entry that follows it, or nil.
 func (v *verifier) verifyBatch(ctx context.Context, batch []importedEntry, next *importedEntry) {
-	if v.isStopped {
+	if v.isStopped || v.skipsComparison {
 		return
 	}
 	v.pending = append(v.pending, batch...)
@@ -108,52 +108,31 @@ func (v *verifier) verifyBatch(ctx context.Context, batch []importedEntry, next 
 	v.pending = slices.Delete(v.pending, 0, end)
 }
 
-// omitStoredEntries returns batch without the entries of a fine clock that the tenant has, whose stored copies may have other identities:
-// those of a push with a key, with equal timestamps or with a level, and whole milliseconds. Equal lines of a coarse clock can be
-// two events, so they are kept.
-func (v *verifier) omitStoredEntries(ctx context.Context, batch []importedEntry) []importedEntry {
+// omitAgentEntries returns batch without the stored entries that have a whole millisecond in a stream with a fine clock. An agent's
+// push gives those the identity of a fine clock, but an import, whose identities must not depend on other rows, does not.
+func (v *verifier) omitAgentEntries(ctx context.Context, batch []importedEntry) []importedEntry {
 	hasFineClock := map[uint64]bool{}
 	for _, entry := range batch {
 		hasFineClock[entry.stream.hash] = hasFineClock[entry.stream.hash] || entry.hasFineTimestamp()
 	}
-	candidates := slices.DeleteFunc(slices.Clone(batch), func(entry importedEntry) bool { return !hasFineClock[entry.stream.hash] })
+	var candidates []importedEntry
+	for _, entry := range batch {
+		if !entry.hasFineTimestamp() && hasFineClock[entry.stream.hash] {
+			candidates = append(candidates, entry)
+		}
+	}
 	if v.isStopped || len(candidates) == 0 {
 		return batch
 	}
-	v.entryCount += int64(len(candidates))
 	ties, err := v.readTies(ctx, candidates)
 	if err != nil {
-		v.isStopped = status.GetCode(err) == status.PermissionDenied
+		v.isStopped = v.skipsComparison && status.GetCode(err) == status.PermissionDenied
 		return batch // The verification reports a lasting error, and repeated lines.
-	}
-	type tieMember struct {
-		tie  *tie
-		hash uint64
-	}
-	missingCounts := map[tieMember]int{}
-	for _, stored := range ties {
-		for _, hash := range stored.expected {
-			missingCounts[tieMember{stored, hash}]++
-		}
-		for _, hash := range stored.actual {
-			missingCounts[tieMember{stored, hash}]--
-		}
 	}
 	return slices.DeleteFunc(slices.Clone(batch), func(entry importedEntry) bool {
 		stored := ties[entry.getTieKey()]
-		if stored == nil || !entry.hasFineTimestamp() {
-			return stored != nil && slices.Equal(stored.expected, stored.actual)
-		}
-		// Equal entries are omitted all or not at all, since the remaining ones would get the occurrences of the first.
-		return missingCounts[tieMember{stored, v.hashImportedEntry(entry, stored)}] <= 0
+		return stored != nil && slices.Equal(stored.expected, stored.actual)
 	})
-}
-
-func (v *verifier) hashImportedEntry(entry importedEntry, found *tie) uint64 {
-	if v.comparesNames {
-		entry.hash += entry.pairsHash
-	}
-	return found.addLevelToHash(entry.hash, entry.level)
 }
 
 // readTies returns the ties of entries, with the stored entries.
@@ -168,7 +147,7 @@ func (v *verifier) readTies(ctx context.Context, entries []importedEntry) (map[t
 	}
 	for _, entry := range entries {
 		found := ties[entry.getTieKey()]
-		found.expected = append(found.expected, v.hashImportedEntry(entry, found))
+		found.expected = append(found.expected, found.addLevelToHash(entry.hash, entry.level))
 	}
 	timeRange := getTimeRange(entries)
 	return ties, v.readRange(ctx, formatCommonSelector(entries), timeRange.Min, timeRange.Max+1, ties)
@@ -245,8 +224,7 @@ func (v *verifier) addStoredEntries(entries []client.Entry, ties map[tieKey]*tie
 			}
 			fields = entry.Fields
 		}
-		stored := importedEntry{hash: hashEntry(entry.Line, metadata), pairsHash: hashPairs(metadata), level: findLevel(metadata)}
-		found.actual = append(found.actual, v.hashImportedEntry(stored, found))
+		found.actual = append(found.actual, found.addLevelToHash(hashEntry(entry.Line, metadata), findLevel(metadata)))
 	}
 	return nil
 }
