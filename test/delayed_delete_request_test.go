@@ -16,13 +16,13 @@ import (
 // minPauseDuration exceeds the resolution of the kernel's receive times.
 const minPauseDuration = 50 * time.Millisecond
 
-// sendDelayedRequest sends a POST, either to the paused node or without the end of its header. finishRequest ends that delay.
-func (c apiClient) sendDelayedRequest(node *localcluster.Process, path, tenant string, isPaused bool) (finishRequest func() (statusCode int)) {
+// sendDelayedRequest sends a request, either to the paused node or without the end of its header. finishRequest ends that delay.
+func (c apiClient) sendDelayedRequest(node *localcluster.Process, method, path, tenant string, isPaused bool) (finishRequest func() (statusCode int)) {
 	address := strings.TrimPrefix(c.baseURL, "http://")
 	connection, err := net.Dial("tcp", address)
 	requireNoError(c.t, err)
 	c.t.Cleanup(func() { _ = connection.Close() })
-	head := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: %s\r\nX-Scope-OrgID: %s\r\n", path, address, tenant)
+	head := fmt.Sprintf("%s %s HTTP/1.1\r\nHost: %s\r\nX-Scope-OrgID: %s\r\n", method, path, address, tenant)
 	if isPaused {
 		requireNoError(c.t, node.Signal(syscall.SIGSTOP))
 		head += "\r\n"
@@ -58,7 +58,7 @@ func TestDelayedDeleteRequestDoesNotUndoACancellation(t *testing.T) {
 				requireEqual(t, 0, len(client.queryLines(`{app="a"}`)))
 				return id
 			}
-			finishRequest := client.sendDelayedRequest(cluster.Nodes[0], path, tenant, isPaused)
+			finishRequest := client.sendDelayedRequest(cluster.Nodes[0], http.MethodPost, path, tenant, isPaused)
 			otherClient.cancelDeletion(addRequest(otherClient)).requireStatus(http.StatusNoContent)
 			statusCode := finishRequest()
 			requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
@@ -69,4 +69,17 @@ func TestDelayedDeleteRequestDoesNotUndoACancellation(t *testing.T) {
 			addRequest(client)
 		}
 	}
+}
+
+func TestDelayedCancellationDoesNotUndoARepetition(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client, otherClient := cluster.getClient(t, 0, "acme"), cluster.getClient(t, 1, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "deleted"))
+	path := deletePath + "?" + encodeParameters(`query={app="a"}`, "start=0")
+	id := client.send(http.MethodPost, path, nil).requireStatus(http.StatusNoContent).header.Get(deleteRequestHeader)
+	finishRequest := client.sendDelayedRequest(cluster.Nodes[0], http.MethodDelete, deletePath+"?request_id="+id, "acme", true)
+	otherClient.send(http.MethodPost, path, nil).requireStatus(http.StatusNoContent)
+	requireEqual(t, http.StatusConflict, finishRequest())
+	requireEqual(t, 0, len(client.queryLines(`{app="a"}`)))
 }

@@ -92,8 +92,8 @@ func (s *server) withTenantBaseVersion(serve tenantHandler) tenantHandler {
 // until it has its base version.
 const maxHandlerDelay, maxCatchUpDelay = 2 * time.Millisecond, time.Second
 
-// applyArrivalVersion keeps a delayed request from undoing a cancellation that this node has loaded since its arrival. A request that
-// is not delayed keeps its base version, since an idle node may load an earlier cancellation only for that request.
+// applyArrivalVersion keeps a delayed request from undoing a change that this node has loaded since its arrival. A request that
+// is not delayed keeps its base version, since an idle node may load an earlier change only for that request.
 func (s *server) applyArrivalVersion(request *http.Request) context.Context {
 	arrival, start := httpserver.GetRequestTimes(request.Context())
 	if request.Header.Get(admin.BaseVersionHeader) != "" || start.Sub(arrival) <= maxHandlerDelay && time.Since(arrival) <= maxCatchUpDelay {
@@ -120,6 +120,7 @@ func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Re
 }
 
 func (s *server) serveDeleteCancellation(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+	ctx := s.applyArrivalVersion(request)
 	parameters := s.parseParameters(writer, request)
 	id := parameters.values.Get("request_id")
 	if id == "" {
@@ -129,7 +130,7 @@ func (s *server) serveDeleteCancellation(writer http.ResponseWriter, request *ht
 	if parameters.err != nil {
 		return parameters.err
 	}
-	if err := s.Tenants.CancelDeleteRequest(request.Context(), tenantID, id, time.Unix(0, parameters.now), isForced); err != nil {
+	if err := s.Tenants.CancelDeleteRequest(ctx, tenantID, id, time.Unix(0, parameters.now), isForced); err != nil {
 		return err
 	}
 	audit.Describe(request.Context(), tenantID, "request_id=%s", id)

@@ -37,7 +37,7 @@ func TestShortSearchOvertakesItsTenantsCostlySearchesAmongManyTenants(t *testing
 
 func TestFloodOfShortSearchesDoesNotStarveALongerOneOfTheirTenant(t *testing.T) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		var searches sync.WaitGroup
 		defer searches.Wait()
 		defer cancel()
@@ -48,7 +48,7 @@ func TestFloodOfShortSearchesDoesNotStarveALongerOneOfTheirTenant(t *testing.T) 
 			})
 		}
 		if err := runSearch(ctx, scheduler, "tenant", 200*time.Millisecond); err != nil {
-			t.Errorf("a search of 200ms has not finished in 3s: %v", err)
+			t.Errorf("a search of 200ms has not finished in 1s: %v", err)
 		}
 	})
 }

@@ -160,7 +160,7 @@ func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion mo
 			}
 		}
 		t.setLifecycle(tenant, next)
-		return cmp.Or(t.checkActive(tenant), t.checkUnchangedSince(getBaseVersion(ctx), tenant, cancellationSetting))
+		return cmp.Or(t.checkActive(tenant), t.checkUnchangedSince(getBaseVersion(ctx), tenant, cancellationSetting, stateSetting))
 	})
 	return id, err
 }

@@ -71,6 +71,21 @@ func TestCanceledRequestIsRecognizedAfterTheEvictionOfOtherChanges(t *testing.T)
 	})
 }
 
+func TestDelayedRequestDoesNotApplyToTheNextOwner(t *testing.T) {
+	store, ctx := newTestStore(t, buckettest.NewMemory(), ""), t.Context()
+	addRequest(t, store, "acme", `{a="1"}`)
+	addRequestWithVersion := func(version uint64) error {
+		_, err := store.AddDeleteRequest(WithBaseVersion(ctx, version), "acme", model.Deletion{Query: `{a="2"}`, TimeRange: model.TimeRange{Max: 1}}, requestTime)
+		return err
+	}
+	arrivalVersion := store.GetVersion()
+	requireNoError(t, store.DeleteTenant(ctx, "acme", requestTime, true))
+	requireNoError(t, store.FinishErasure(ctx, startErasure(t, store, 0)))
+	requireNoError(t, store.ResumeTenant(ctx, "acme", requestTime))
+	requireError(t, addRequestWithVersion(arrivalVersion), status.PreconditionFailed, stateSetting)
+	requireNoError(t, addRequestWithVersion(store.GetVersion()))
+}
+
 func TestRequestWithTheVersionOfItsArrivalUndoesNoLaterCancellation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newTestStore(t, buckettest.NewMemory(), "")

@@ -26,3 +26,19 @@ The difference is within the variation of b4d8a7ee. This workload has no rules, 
 | `rate_counter` at 256 MiB | Answers over 1,000,000 samples | 400 at 800,000 |
 
 An import of 300,000 lines takes 14.4 s instead of 4.8 s, since it reads them back.
+
+## After the fixes of usage, deletions, faults and query order
+
+The same command with `--exclude-nodes 3`, at 7a7fd7da. The host withheld up to 621 s of CPU time from a run.
+
+| | b4d8a7ee | 7a7fd7da |
+| --- | --- | --- |
+| Lines per CPU-second | 12,664; 10,768; 14,952 | 13,127; 14,214; 16,175 |
+| Seconds that the host withheld | 105; 621; 35 | 209; 32; 1 |
+| Push p99 of the bursting tenant, in ms | 32; 207; 19 | 30; 21; 14 |
+| Common text p99, in ms | 145; 1,198; 139 | 228; 80; 65 |
+| Violations, refusals | None | None |
+| Missed targets | The second run | None |
+
+No cost shows within this variation. On saturated nodes (`--scenario kill --scale 0.35`, four shared CPUs), an independent tester (a model) measured an incident search p90 of
+12 to 19 s against 6 to 11 s before these fixes, and a slowest new line of the burst of 2.0 to 4.4 s against 12 to 13 s. The cause was not isolated.

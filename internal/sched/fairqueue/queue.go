@@ -10,7 +10,7 @@ import (
 )
 
 // One in promotionInterval grants of a tenant goes to its oldest waiter with Request.IsDemoted.
-const promotionInterval = 8
+const promotionInterval = 2
 
 // Queue orders the waiters for one resource, and records what each tenant holds. Its owner decides when a waiter fits,
 // and serializes all calls. The zero value is empty.

@@ -19,3 +19,15 @@ repetitions on a busy machine, 100 of them at a node that is no replica, none di
 connection. Outside Linux, it has no receive time. A node of the previous release checks nothing.
 
 **Tests.** `TestDelayedDeleteRequestDoesNotUndoACancellation`, `TestRequestWithTheVersionOfItsArrivalUndoesNoLaterCancellation`.
+
+## Found in the review of that fix
+
+An independent tester (a model) paused a node while the client's connection stayed open.
+
+| Case | Cause | State |
+| --- | --- | --- |
+| A delayed cancellation undid a later repetition | Only a new request used the version of its arrival | Fixed: `TestDelayedCancellationDoesNotUndoARepetition` |
+| With `--auth=header`, a request that waited across `tenant delete` and `resume` hid the next owner's lines | The version was compared only with cancellations | Fixed: `TestDelayedRequestDoesNotApplyToTheNextOwner` |
+| A request whose form arrives after the pause, as with `Expect: 100-continue` or 147 kB, still undoes a cancellation | The kernel's receive time is read after the body | Open. A lead is to read it before a request's first read, and to take the base version before the body |
+
+Both tests failed without their fixes.

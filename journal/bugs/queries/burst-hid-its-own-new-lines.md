@@ -22,5 +22,9 @@
 
 **Open.** 21 of 100 probes still failed, because the backlog is unbounded, and scans that wait for their listings fill the window of cheap queries.
 
-**Cost.** A scan can be refused after its listing, however long that took. Beside a flood of its tenant's short searches, a long one gets an eighth
+**Cost.** A scan can be refused after its listing, however long that took. Beside a flood of its tenant's short searches, a long one gets half
 of the turns. A section with a few late lines spans more time than most of its lines, so a scan of it can count as cheap.
+
+**A regression.** That share was an eighth at first. An independent tester (a model) showed that four loops of short searches then delayed their tenant's search of 0.2 s to 6 to 16 s, beside 24
+busy tenants, against 2.1 to 3.3 s before. With half, one run had 4.7 to 6.6 s, and 3.4 s without the short searches. The tester's script, whose limit is 5 s, still fails.
+The overload was not measured again with this share.
