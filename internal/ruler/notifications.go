@@ -108,24 +108,21 @@ func (s *groupState) hasResolutionAfter(instant time.Time) bool {
 	return false
 }
 
+// omitFiringAlerts deletes the resolutions whose labels fire in group.
+func omitFiringAlerts(resolutions map[string]resolution, group groupAlerts) {
+	for _, alerts := range group {
+		maps.DeleteFunc(resolutions, func(labels string, _ resolution) bool { return alerts[labels].State == stateFiring })
+	}
+}
+
 // listNotifications omits each resolution whose labels fire again, in any group: Alertmanager knows an alert only by its labels.
 func (g *groupRunner) listNotifications(state *groupState) (notifications []notification) {
 	resolutions := maps.Clone(state.resolutions)
-	omitFiring := func(group *groupState) {
-		if group == nil || len(resolutions) == 0 {
-			return
-		}
-		for _, alerts := range group.alerts {
-			for labels, alert := range alerts {
-				if alert.State == stateFiring {
-					delete(resolutions, labels)
-				}
-			}
-		}
-	}
-	omitFiring(state)
+	omitFiringAlerts(resolutions, state.alerts)
 	for _, other := range g.getGroups() {
-		omitFiring(other.published.Load())
+		if published := other.published.Load(); published != nil {
+			omitFiringAlerts(resolutions, published.alerts)
+		}
 	}
 	for _, item := range resolutions {
 		notifications = append(notifications, item.notification)

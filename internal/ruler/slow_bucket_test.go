@@ -3,9 +3,12 @@ package ruler
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	prometheusmodel "github.com/prometheus/common/model"
 
 	"ringlog/internal/require"
 )
@@ -102,4 +105,24 @@ func TestTakeoverSendsAResolutionThatTheFailedNodeHasOnlyStored(t *testing.T) {
 			require.Equal(c.t, []bool{true, false}, c.listStates("a"))
 		})
 	}
+}
+
+func TestTakeoverDoesNotResolveAnAlertThatFiresInAnotherGroup(t *testing.T) {
+	var endTime atomic.Pointer[time.Time]
+	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
+		// Any of the other groups may publish before the first.
+		for index := range 8 {
+			group := newGroupWithInterval(testInterval)
+			if group.Name = strconv.Itoa(index); index == 0 {
+				group.Rules[0].KeepFiringFor = prometheusmodel.Duration(time.Hour)
+			}
+			c.storeGroup(group)
+		}
+		time.Sleep(time.Minute)
+		endTime.Store(new(time.Now()))
+		time.Sleep(time.Minute)
+		c.nodes[0].stop()
+		time.Sleep(time.Minute)
+		require.Equal(c.t, []bool{true}, c.listStates("a"))
+	})
 }

@@ -133,6 +133,11 @@ func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAd
 	result := tenantCopy{DeletionID: t.deletionID, RulesVersion: rulesVersion}
 	loadDocument := sync.OnceValues(func() (Namespaces, error) { return t.loadDocument(ctx) })
 	for runner, item := range groups {
+		// The successor could send these before the other group has published.
+		item.Resolutions = maps.Clone(item.Resolutions)
+		for _, other := range groups {
+			omitFiringAlerts(item.Resolutions, other.Alerts.Rules)
+		}
 		var err error
 		if item.Group, err = runner.getCompleteGroup(loadDocument); err != nil {
 			return encoded, false

@@ -12,3 +12,6 @@ A slow bucket or receiver makes that time last for seconds.
 **Cost.** A copy is larger, and a successor repeats resolutions that were already sent. It needs cluster version 2 and a copy that fits.
 
 **Test.** `TestTakeoverSendsAResolutionThatTheFailedNodeHasOnlyStored`.
+
+**A regression.** An independent tester (a model) showed that a successor then resolved an alert that had ended in one group, but fired with equal labels in another, which had
+not published yet. Copies now omit such resolutions (`TestTakeoverDoesNotResolveAnAlertThatFiresInAnotherGroup`, which failed in 4 of 10 runs without the fix, and in 0 of 40 with it).
