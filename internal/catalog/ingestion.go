@@ -58,6 +58,9 @@ func (m *Manifest) ListRemovals() (expired model.Deletions, removed model.TimeRa
 	return expired, removed, lastTime
 }
 
+// HasExpiries reports whether a retention may have removed an entry from the manifest.
+func (m *Manifest) HasExpiries() bool { return len(m.snapshot.Value.Expiries) > 0 }
+
 // SumRawBytes returns the size of the entries of objects.
 func SumRawBytes(objects []Object) (rawBytes int64) {
 	for index := range objects {

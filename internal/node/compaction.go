@@ -48,7 +48,7 @@ func (s *services) readIrrevocableDeletions(ctx context.Context, tenant string) 
 	deletions = slices.Concat(deletions, s.tenants.GetRetentionPolicy(tenant).ListDeletions(s.clock.Now()), s.tenants.GetExpiryDeletions(tenant))
 	if retention := s.tenants.GetCachedRetention(tenant); retention > 0 {
 		expired := model.TimeRange{Min: model.AllTime.Min, Max: s.clock.Now().Add(-retention).UnixNano()}
-		deletions = append(deletions, model.Deletion{Query: model.AllStreamsQuery, TimeRange: expired})
+		deletions = append(deletions, model.Deletion{Query: model.AllStreamsQuery, TimeRange: expired, IsRetention: true})
 	}
 	return deletions, err
 }

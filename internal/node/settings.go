@@ -48,6 +48,17 @@ func (n *node) recordSettings(ctx context.Context, s *services) error {
 		FindHarmlessCutoff: func(ctx context.Context, tenantID string, deletion model.Deletion) (int64, error) {
 			return s.compactor.FindHarmlessCutoff(ctx, tenantID, deletion)
 		},
+		MayHaveRemovals: func(ctx context.Context, tenantID string) bool {
+			if n.runningServices.Load() != s {
+				return false
+			}
+			manifest, err := s.catalog.ReadManifest(ctx, tenantID)
+			if err != nil {
+				return false
+			}
+			_, removed, _ := manifest.ListRemovals()
+			return !removed.IsEmpty()
+		},
 	}
 	err := n.retryStartStep(ctx, "record the retentions", func(ctx context.Context) error { return s.tenants.Start(ctx, n.access.Mode) })
 	if err == nil && n.access.Mode == tenant.AuthToken && s.tenants.GetAuthMode() == tenant.AuthHeader {

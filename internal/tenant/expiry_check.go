@@ -37,6 +37,8 @@ type StoredEntries struct {
 	Publish func(ctx context.Context) error
 	// FindHarmlessCutoff is that of compactor.Compactor.
 	FindHarmlessCutoff func(ctx context.Context, tenant string, deletion model.Deletion) (int64, error)
+	// MayHaveRemovals, if not nil, reports whether tenant has a readable manifest with a removed range (catalog.Manifest.ListRemovals).
+	MayHaveRemovals func(ctx context.Context, tenant string) bool
 }
 
 // listNewDeletions returns those of the recorded expiries of tenant that no longer retention has followed yet.

@@ -61,7 +61,7 @@ type account struct {
 }
 
 func (a *account) requiresDayFormat2() bool {
-	return a.Latest.Retained.Day != 0 || a.Latest.OmissionCount != 0 || a.HasOmission || a.MissingBytes != 0
+	return a.Latest.Retained.Day != 0 || a.Latest.OmissionCount != 0 || a.Latest.ListedBytes != 0 || a.HasOmission || a.MissingBytes != 0
 }
 
 func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a.StartBytes) }
@@ -87,6 +87,9 @@ func (s *Service) applyRebuild(a *account, measurement Measurement) {
 	// An earlier start, as after a longer retention, would add entries that a.Latest has not measured.
 	if previous := a.Latest.Retained; previous.Day != 0 && previous.Day <= measurement.Retained.Day {
 		growth = measurement.Retained.computeGrowth(previous)
+	} else if s.config.allowsDayFormat2() {
+		// Recent misses a dropped object of earlier days, which a later rebuild may list within Retained.
+		growth = min(growth, measurement.ListedBytes-a.Latest.ListedBytes)
 	}
 	newBytes = max(0, max(newBytes, growth)-a.MissingBytes)
 	if s.config.allowsDayFormat2() {

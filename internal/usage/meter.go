@@ -37,10 +37,13 @@ type Measurement struct {
 	Retained RecentBytes `cbor:"6,keyasint,omitzero" since:"2"`
 	// OmissionCount is the result of catalog.Manifest.GetOmissionCount.
 	OmissionCount uint64 `cbor:"7,keyasint,omitempty" since:"2"`
+	// ListedBytes is like Recent, but covers all timestamps. It is zero before retainedBytesFeature.
+	ListedBytes int64 `cbor:"8,keyasint,omitempty" since:"2"`
 }
 
-// addStoredBytes adds to Recent and Retained.
+// addStoredBytes adds to Recent, Retained and ListedBytes.
 func (m *Measurement) addStoredBytes(timeRange model.TimeRange, rawBytes int64) {
+	m.ListedBytes += rawBytes
 	m.Recent.addBytes(timeRange, rawBytes)
 	if m.Retained.Day != 0 {
 		m.Retained.addBytes(timeRange, rawBytes)
@@ -148,6 +151,9 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 		if err := search.subtractGroupDuplicates(ctx, manifest, group); err != nil {
 			return Measurement{}, err
 		}
+	}
+	if !m.allowsDayFormat2() {
+		measurement.ListedBytes = 0
 	}
 	return measurement, nil
 }

@@ -164,6 +164,55 @@ func TestObjectThatARebuildDropsAfterALongerRetentionCountsOnce(t *testing.T) {
 		c.measurement.ResetVersion = uint64(resetVersion)
 		requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
 	}
+	requireEqual(t, int64(250), c.readAllRows()[0].IngestedBytes)
+}
+
+// sampleSizes takes a sample of a manifest with resetVersion. Each of sizesByAge is that of the lines of an age in days.
+func (c *fakeCluster) sampleSizes(resetVersion uint64, sizesByAge map[int]int64) {
+	c.t.Helper()
+	c.measurement = new(c.measureManifest(nil))
+	for ageInDays, rawBytes := range sizesByAge {
+		c.measurement.addEntries(model.TimeRange{Min: c.now.AddDate(0, 0, -ageInDays).UnixNano()}, rawBytes)
+	}
+	c.measurement.ResetVersion = resetVersion
+	requireEqual(c.t, nil, c.startService().takeSample(c.t.Context(), ""))
+}
+
+func TestObjectThatARebuildDropsDuringACanceledRequestCountsOnce(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	c.sampleSizes(0, map[int]int64{5: 250})
+	c.getLastRemovedTimestamp = func(string) int64 { return c.now.UnixNano() }
+	c.sampleSizes(0, map[int]int64{5: 250})
+	c.sampleSizes(1, nil)
+	c.getLastRemovedTimestamp = nil
+	c.sampleSizes(1, nil)
+	c.sampleSizes(2, map[int]int64{5: 250})
+	requireEqual(t, int64(250), c.readAllRows()[0].IngestedBytes)
+}
+
+func TestRebuildThatDropsNothingAfterADeletionOmitsNoLaterLines(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	c.sampleSizes(0, map[int]int64{10: 250})
+	c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -4).UnixNano() }
+	c.sampleSizes(1, map[int]int64{10: 250})
+	c.sampleSizes(2, map[int]int64{10: 250, 0: 70})
+	actual := c.readAllRows()[0].IngestedBytes
+	requireEqual(t, true, actual <= 320)
+	knownbug.Expect(t, "A rebuild after a deletion makes later rebuilds omit usage", func() error {
+		if actual < 320 {
+			return fmt.Errorf("%d of 320 bytes are counted", actual)
+		}
+		return nil
+	})
+}
+
+func TestObjectThatARebuildDropsInTheFirstClusterVersionCountsOnce(t *testing.T) {
+	c := newFakeCluster(t)
+	for resetVersion, rawBytes := range []int64{250, 0, 250} {
+		c.sampleSizes(uint64(resetVersion), map[int]int64{0: rawBytes})
+	}
 	knownbug.Expect(t, "A second rebuild can bill a restored object again", func() error {
 		if actual := c.readAllRows()[0].IngestedBytes; actual > 250 {
 			return fmt.Errorf("%d bytes are counted, expected 250", actual)

@@ -36,7 +36,8 @@ func (w *world) getLineBytes(index int) int {
 // readIrrevocableDeletions implements compactor.Config.ReadIrrevocableDeletions.
 func (w *world) readIrrevocableDeletions(_ context.Context, tenant string) (model.Deletions, error) {
 	if retention := w.getRetention(tenant); retention > 0 {
-		return model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.TimeRange{Min: math.MinInt64, Max: w.getTime().Add(-retention).UnixNano()}}}, nil
+		expired := model.TimeRange{Min: math.MinInt64, Max: w.getTime().Add(-retention).UnixNano()}
+		return model.Deletions{{Query: model.AllStreamsQuery, TimeRange: expired, IsRetention: true}}, nil
 	}
 	return w.deletions[tenant], nil
 }

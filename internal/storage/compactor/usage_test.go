@@ -44,7 +44,8 @@ func runWithUsageFixture(t *testing.T, test func(*testing.T, *usageFixture)) {
 
 func (f *usageFixture) readIrrevocableDeletions(context.Context, string) (model.Deletions, error) {
 	if f.retention > 0 {
-		return model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.TimeRange{Max: time.Now().Add(-f.retention).UnixNano()}}}, nil
+		expired := model.TimeRange{Max: time.Now().Add(-f.retention).UnixNano()}
+		return model.Deletions{{Query: model.AllStreamsQuery, TimeRange: expired, IsRetention: true}}, nil
 	}
 	return f.deletions, nil
 }
@@ -356,5 +357,53 @@ func TestOmissionInTheFirstClusterVersionIsReported(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// checkAllBytesCounted returns an error if the usage is too low, and fails the test if it is too high.
+func (f *usageFixture) checkAllBytesCounted() error {
+	f.t.Helper()
+	actual := f.measureUsage().TotalBytes
+	if actual > f.sentBytes {
+		f.t.Fatalf("%d bytes are counted, expected at most %d", actual, f.sentBytes)
+	}
+	if actual < f.sentBytes {
+		return fmt.Errorf("%d of %d bytes are counted", actual, f.sentBytes)
+	}
+	return nil
+}
+
+func TestLinesThatARetentionHidesBeforeTheFirstExpiryCount(t *testing.T) {
+	runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
+		f.publishRecords(f.newLines("old", 10, time.Minute))
+		removals["line filter"](f)
+		f.retention = 2 * time.Hour
+		f.publishRecords(f.newLines("new", 10, 3*time.Hour))
+		f.requireExactUsage()
+		f.requireOmissionCount(0)
+	})
+}
+
+func TestLinesThatARetentionHidesBeyondTheLastExpiryCount(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.publishRecords(f.newLines("old", 10, 6*time.Hour, time.Minute))
+		f.expireLines(5 * time.Hour)
+		removals["line filter"](f)
+		f.retention = 2 * time.Hour
+		f.publishRecords(f.newLines("new", 10, 3*time.Hour))
+		knownbug.Expect(t, "Lines that a retention hides before their publication may not be billed", f.checkAllBytesCounted)
+	})
+}
+
+func TestPublicationWhoseReadIsRejectedCounts(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["line filter"](f)
+		flushed := []model.Level0Object{f.flushRecords(1, f.newLines("new", 10, 4*time.Hour, time.Minute))}
+		f.interceptObjectReads(func() error { return status.Errorf(status.Internal, "%w", bucket.ErrRejected) })
+		_ = f.flusher.Publish(t.Context(), flushed)
+		f.bucket.SetHook(nil)
+		requireNoError(t, f.flusher.Publish(t.Context(), flushed))
+		knownbug.Expect(t, "A read that the bucket rejects omits an object from the usage", f.checkAllBytesCounted)
 	})
 }

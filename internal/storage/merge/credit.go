@@ -197,6 +197,9 @@ func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.
 			irrevocable = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}
 		}
 		for _, deletion := range irrevocable {
+			if deletion.IsRetention && !current.HasExpiries() {
+				continue
+			}
 			if deletion.TimeRange = deletion.TimeRange.Intersect(removed); deletion.Created <= lastRemovalTime {
 				deletions = append(deletions, deletion)
 			}

@@ -7,9 +7,13 @@ restored before the next. The usage was 2,000,000 for 1,000,000 bytes.
 
 **Fix.** An account carries each fall, and the growth across later rebuilds first pays that.
 
+A second tester found that no fall was recorded while an open-ended request was pending, since no whole day was then intact. A measurement now
+also has the size of all listed lines (key 8 of the unreleased format 2). Its fall is recorded whenever the retained sizes cannot be compared,
+as also after a longer retention. Lines that were removed between the two samples then count as dropped too.
+
 **Cost.** If the object never returns, later rebuilds omit up to its size of new lines. Their rows are `stale`.
 
-**Remains.** A fall before cluster version 2 is not recorded, nor one of older lines at a rebuild that follows a longer retention without a
-sample between the two.
+**Remains.** A fall before cluster version 2 is not recorded.
 
-**Test.** `TestObjectThatOneRebuildDropsAndTheNextListsCountsOnce`.
+**Test.** `TestObjectThatOneRebuildDropsAndTheNextListsCountsOnce`, `TestObjectThatARebuildDropsDuringACanceledRequestCountsOnce` and
+`TestObjectThatARebuildDropsAfterALongerRetentionCountsOnce`.
