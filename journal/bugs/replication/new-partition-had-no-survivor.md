@@ -17,7 +17,7 @@ Queries read its partitions too, so the controller now abandons it as soon as tw
 **Tests.** `TestNewPartitionWithACrashedReplicaHasASurvivor`, `TestPlacementBesideADeadNodeWaitsForPairing` and `TestPlacementWaitsAtMostSixSecondsForPairing`.
 
 **A test's limit rose.** An independent tester (a model) showed that `TestClusterGrowsWhileZoneIsLost` had kept its limit of 5 s only because the fake nodes were in sync too early.
-They now need 3 s from the creation of both replicas, as real ones do. With that, the tester measured 7.1 s, against 2.0 s before the fix. On the tester's recommendation, the limit is now
+They now need 3 s from the creation of both replicas, as real ones do. With that, the tester measured 7.1 s, and 5.1 s with the committed fake, against 2.0 s before the fix. On the tester's recommendation, the limit is now
 5 s plus those 3 s, the cost that is recorded below.
 
 **Cost.** While a zone is down, a ring change takes about 3 s longer, or 6 s if only the controller cannot reach the zone.
