@@ -121,6 +121,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Duration of CI](measurements/ci-duration.md)
 - [Where to spend compression](measurements/compaction-cost.md)
 - [What the correctness fixes cost](measurements/cost-of-the-correctness-fixes.md)
+- [The promises that the documents of b4d8a7ee had dropped](measurements/dropped-promises.md)
 - [An eighth of the production load](measurements/eighth-of-production.md)
 - [Fault runs on real machines](measurements/fault-runs.md)
 - [Fuzzing the parsers](measurements/fuzzing.md)
@@ -169,8 +170,10 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A delayed change succeeded on settings that had lost an override](bugs/access/settings-rollback-beside-a-change.md)
 - [A settings root that was set back confirmed an outdated retention](bugs/access/settings-root-set-back.md)
 - [A flipped bit in the settings deleted lines](bugs/access/settings-without-checksums.md)
+- [A stop after one stalled PUT lost audit entries](bugs/access/stalled-put-lost-audit-entries.md)
 - [A tail without a token outlasted its tenant's deletion, and sent the next owner's lines](bugs/access/tail-outlasted-a-tenant-deletion.md)
 - [The limits of a tenant named null were ignored](bugs/access/tenant-named-null-ignored.md)
+- [One timeout failed the saves of later audit entries](bugs/access/timeout-failed-later-audit-saves.md)
 - [`token revoke` with a token instead of its ID wrote it to the logs](bugs/access/token-in-the-audit-log.md)
 - [Revived tokens, ignored parameters and the operator token file](bugs/access/tokens-after-a-repair.md)
 - [`token revoke --bucket` succeeded while every node accepted the token](bugs/access/unconfirmed-revocation-succeeded.md)
@@ -188,6 +191,10 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A copy of the bucket at the original's URL may be accepted (open)](bugs/backup/copy-at-the-url-of-the-original.md)
 - [A node started on a copy of any bucket endpoint but the first](bugs/backup/copy-of-a-later-endpoint.md)
 - [One corrupt level-0 object blocked every tenant of a restored cluster](bugs/backup/corrupt-level0-blocked-restore.md)
+- [One damaged tenant failed the backup of all](bugs/backup/damaged-tenant-failed-the-backup-of-all.md)
+- [`--deletions-from` a restore of an earlier backup dropped a delete request](bugs/backup/deletion-source-of-another-branch.md)
+- [The empty ledgers of a ring rebuild disabled the check of a lagging replica](bugs/backup/empty-ledger-disabled-the-replica-check.md)
+- [An extended audit object did not prove the descent of a backup](bugs/backup/extended-audit-object-proved-no-descent.md)
 - [After a failed `rebind`, a move left no usable bucket](bugs/backup/failed-rebind-failed-a-later-move.md)
 - [Each failed restore doubled the work of the next](bugs/backup/failed-restore-doubles-copies.md)
 - [A forced rebind missed a running querier](bugs/backup/forced-rebind-missed-a-running-querier.md)
@@ -231,6 +238,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A salvage forgot a missing object of an outdated manifest](bugs/backup/salvage-forgot-a-missing-object.md)
 - [A salvage left a ledger older than its marker](bugs/backup/salvage-left-an-outdated-ledger.md)
 - [A salvage left each active tenant at 503 without naming it](bugs/backup/salvage-left-outdated-manifests.md)
+- [A salvage served an outdated manifest with a missing page, and lost the newer objects](bugs/backup/salvage-skipped-the-adoption-after-a-missing-page.md)
 - [On SeaweedFS, an intact backup was refused after a prune](bugs/backup/short-listing-refused-a-backup.md)
 - [`token revoke` on the former bucket reported success](bugs/backup/token-revoked-on-the-former-bucket.md)
 - [`--deletions-from` refused valid sources without tokens](bugs/backup/valid-deletion-source-was-refused.md)
@@ -246,12 +254,14 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The documented rsyslog action and Telegraf output exceeded the limit of a body](bugs/clients/documented-agents-exceeded-the-body-limit.md)
 - [An export made stream labels of parsed fields and metadata](bugs/clients/export-made-labels-of-fields.md)
 - [A failed push made `ringlog query` omit acknowledged lines](bugs/clients/failed-push-shifted-query-pages.md)
+- [Imports repeat lines after an export with another filter, or a push with a key (open)](bugs/clients/import-identities-depended-on-the-filter.md)
 - [The first identities of imports lost and repeated lines](bugs/clients/import-identity-regressions.md)
 - [An import repeated lines](bugs/clients/import-repeated-lines.md)
 - [An import of a backward query reversed the lines of each timestamp](bugs/clients/import-reversed-equal-timestamps.md)
 - [`export - | import -` reported success after a failed export](bugs/clients/import-verified-an-empty-input.md)
 - [An import was "verified" with missing lines](bugs/clients/import-verified-missing-lines.md)
 - [A killed Collector repeats its backlog](bugs/clients/killed-collector-repeats-its-backlog.md)
+- [Exports from before and after a move repeated lines](bugs/clients/move-changed-the-source-of-exports.md)
 - [The documented Node.js configurations lost or repeated lines](bugs/clients/nodejs-configurations-lost-or-repeated-lines.md)
 - [One logged NUL character ended `ringlog push`, and the application with it](bugs/clients/nul-character-ended-a-pipe.md)
 - [Overlapping imports repeated lines](bugs/clients/overlapping-imports.md)
@@ -295,12 +305,14 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A delayed append returned deleted lines to an erased WAL](bugs/deletion/delayed-append-outlasted-erasure.md)
 - [A delayed cancellation undid a repeated delete request](bugs/deletion/delayed-cancellation.md)
 - [A delayed `PATCH` shortened a retention after a later change](bugs/deletion/delayed-confirmed-patch.md)
+- [A delayed repair returned deleted lines to an erased WAL](bugs/deletion/delayed-repair-outlasted-erasure.md)
 - [A delayed delete request undid a cancellation](bugs/deletion/delayed-request-undoes-cancellation.md)
 - [A longer retention returned a copy of expired lines that arrived before it](bugs/deletion/early-copy-of-expired-lines-returns.md)
 - [Expired lines stayed in packs](bugs/deletion/expired-lines-in-packs.md)
 - [One failed rename blocked all deletions](bugs/deletion/failed-release-blocked-deletions.md)
 - [A file shortened the retention of a tenant whose lines were hidden](bugs/deletion/file-shortened-retention-of-hidden-lines.md)
 - [A restart with a longer retention lost the protection against late copies](bugs/deletion/flush-before-longer-retention-was-tried-once.md)
+- [The flush of a retired partition waited for itself](bugs/deletion/flush-of-retired-records-waited-for-itself.md)
 - [A cache file was forgotten after a failed unlink](bugs/deletion/forgotten-cache-file.md)
 - [A free WAL file was forgotten after a failed rename](bugs/deletion/forgotten-free-segment.md)
 - [A former ingester kept deleted lines](bugs/deletion/former-ingester-kept-lines.md)
@@ -308,20 +320,33 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A hedged push counted its refused bytes twice](bugs/deletion/hedged-push-counted-refusal-twice.md)
 - [Lines that arrived between an expiry and a longer retention were returned twice](bugs/deletion/hidden-push-stored-twice.md)
 - [Lines that a paused or replaced node brought back stayed in the bucket and the caches](bugs/deletion/late-lines-stayed.md)
+- [A later commit lowered the recorded cutoff of an expiry](bugs/deletion/later-commit-lowered-cutoff.md)
+- [A node of the earlier release committed an upgraded node's longer retention](bugs/deletion/longer-retention-forwarded-to-an-old-node.md)
 - [A push of thousands of days delayed other tenants' deletions](bugs/deletion/many-days-blocked-deletions.md)
 - [A merge that also expired lines billed a resend](bugs/deletion/merge-with-expiry-billed-resend.md)
+- [Old nodes double a resent import after a repair (open)](bugs/deletion/old-nodes-double-import-after-repair.md)
 - [A push after the cancel period got 204, and was erased](bugs/deletion/push-after-cancel-period.md)
 - [A queued record outlasted the erasure of a WAL](bugs/deletion/queued-record-outlasted-erasure.md)
 - [A rebuild after a sweep billed the removed lines again](bugs/deletion/rebuild-billed-removed-lines.md)
 - [A rebuilt manifest lost the usage of backdated lines](bugs/deletion/rebuild-lost-backdated-usage.md)
+- [A rebuild that drops nothing makes later rebuilds omit usage (open)](bugs/deletion/rebuild-records-false-missing-bytes.md)
+- [A read that the bucket rejects omits an object from the usage (open)](bugs/deletion/rejected-read-omits-usage.md)
 - [A resend that was removed before a merge was billed twice](bugs/deletion/removed-resend-billed-twice.md)
 - [A repair of the settings deleted lines that a longer retention had spared](bugs/deletion/repair-deleted-spared-lines.md)
 - [A repair of the settings deleted unpublished lines](bugs/deletion/repair-deleted-unpublished-lines.md)
+- [A resent import was stored twice after a repair of the settings](bugs/deletion/repair-doubled-resent-import.md)
+- [A repair of the settings can double a resent import (open)](bugs/deletion/repair-loses-arrival-end-of-import.md)
 - [A repeated delete request without `end` became a second request](bugs/deletion/repeated-request-without-end.md)
+- [A resend of removed lines counts again](bugs/deletion/resend-of-removed-lines-counts-again.md)
+- [After a delete request, lines that a retention hid were never billed](bugs/deletion/retention-omitted-unexpired-usage.md)
 - [A node that returned after a deletion billed the deleted lines again](bugs/deletion/returning-node-billed-deleted-lines.md)
 - [A running push was stored after the erasure](bugs/deletion/running-push-outlasted-erasure.md)
+- [A second rebuild billed a restored object again](bugs/deletion/second-rebuild-billed-restored-object.md)
 - [The costly delete requests of several tenants delayed another's](bugs/deletion/several-costly-requests-blocked-others.md)
+- [After a deletion, a slow or failed read left lines out of the usage](bugs/deletion/slow-or-failed-read-omitted-usage.md)
 - [A temporary shorter retention forgot delete requests](bugs/deletion/temporary-retention-forgets-requests.md)
+- [`tenant delete` after a rebuild omitted unpublished lines from the usage](bugs/deletion/tenant-delete-after-rebuild-omitted-usage.md)
+- [Other tenants use up the publication timeout of `tenant delete` (open)](bugs/deletion/tenant-delete-timeout-omits-usage.md)
 - [An unreadable data directory, or a mounted cache, blocked every deletion](bugs/deletion/unusable-directory-blocked-deletions.md)
 
 ## bugs/ingestion
@@ -406,6 +431,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 
 - [`ip()` cut an IPv6 address that followed a color code](bugs/queries/address-after-color-code.md)
 - [Queries over a large backlog run one at a time (fixed by b4d8a7ee)](bugs/queries/backlog-queries-run-one-at-a-time.md)
+- [An overloading burst could not find its own new lines](bugs/queries/burst-hid-its-own-new-lines.md)
 - [A valid query got 400 once it selected data](bugs/queries/canonical-query-too-long.md)
 - [Columns dropped an entry that rows reported with `LabelLimitErr`](bugs/queries/columns-dropped-an-entry-over-the-label-limit.md)
 - [Corrupt cache files failed queries](bugs/queries/corrupt-cache-failed-queries.md)
@@ -471,15 +497,22 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A start that never voted withdrew the stop markers](bugs/replication/canceled-start-withdrew-stop-markers.md)
 - [A catch-up ignored a lost replica that had returned](bugs/replication/catch-up-ignored-a-returned-lost-replica.md)
 - [A change of owner after a canceled start discarded the proof of a disk](bugs/replication/chown-after-a-canceled-start.md)
+- [A change of owner after a crash looks like a restore (open)](bugs/replication/chown-after-a-crash-looks-like-a-restore.md)
 - [`chown` during an upgrade made nodes distrust their flushed disks](bugs/replication/chown-during-upgrade-discarded-disk-proof.md)
+- [A controller that fails during a ring change delays queries (open)](bugs/replication/controller-failure-during-a-ring-change-delays-queries.md)
+- [A cut link kept a working node unready, and a pause made a refusing one ready](bugs/replication/cut-link-gave-the-wrong-readiness.md)
 - [A damaged identity needed an operator](bugs/replication/damaged-identity-needed-an-operator.md)
+- [Declaring the second failed node lost stopped queries](bugs/replication/declare-lost-ended-a-survivor.md)
 - [`declare-lost` marked a running node with a one-way block as lost](bugs/replication/declare-lost-marked-a-running-node.md)
 - [A directory with a corrupt identity file was served in another cluster](bugs/replication/directory-of-unknown-origin-was-served.md)
+- [A failed majority zone and then an empty disk stopped all pushes](bugs/replication/empty-disk-beside-a-majority-zone-stopped-pushes.md)
 - [An exit during the start neither flushed nor warned](bugs/replication/exit-without-warning.md)
+- [A zone and then a node stopped pushes on seven nodes](bugs/replication/failed-majority-stopped-the-failover.md)
 - [A start that failed at its first ring lost or falsified the stop markers](bugs/replication/failed-start-replaced-stop-markers.md)
 - [`admin flush` reported success while absent nodes held unflushed lines](bugs/replication/flush-succeeded-during-a-recovery.md)
 - [Free space was 256 times too high on some file systems](bugs/replication/free-space-unit.md)
 - [One node's full disk stopped publishing and `remove-node`](bugs/replication/full-disk-blocked-publishing.md)
+- [A healthy node reports its peer's one-way block (open)](bugs/replication/healthy-node-reports-a-one-way-block.md)
 - [Healthy nodes reported a one-way block when most of a large ring was absent](bugs/replication/healthy-nodes-reported-a-one-way-block.md)
 - [Three faults that an independent test of in-sync replicas found](bugs/replication/in-sync-replica-review.md)
 - [An inbound block of the controller's zone left its other nodes ready](bugs/replication/inbound-block-of-the-controllers-zone.md)
@@ -487,6 +520,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A kill during a start could leave the position file empty](bugs/replication/kill-emptied-the-position-file.md)
 - [A lost partition hid its flushed lines](bugs/replication/lost-partitions-hid-flushed-lines.md)
 - [A new ETag stopped all ring changes](bugs/replication/new-etag-stopped-ring-changes.md)
+- [A second failure just after a ring change stopped queries](bugs/replication/new-partition-had-no-survivor.md)
 - [A node without the bucket failed after a ring change](bugs/replication/node-without-the-bucket-missed-the-ring.md)
 - [An incomplete stop of an earlier release counted as flushed](bugs/replication/old-incomplete-stop-counted-as-flushed.md)
 - [A one-way block of a whole zone was not detected](bugs/replication/one-way-block-of-a-zone-was-missed.md)
@@ -494,8 +528,10 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A node without replicas stayed ready during an outbound block](bugs/replication/outbound-block-without-replicas-was-missed.md)
 - [A panic in a flush or a merge would have ended each replica in turn](bugs/replication/panic-in-flush-repeated.md)
 - [A panic in a protocol's RPC handler ends the node (partly open)](bugs/replication/panic-in-protocol-handler-ends-the-node.md)
+- [A pause of the last replica stopped queries](bugs/replication/pause-ended-a-survivor.md)
 - [Lines stayed hidden after a retired replica had published them](bugs/replication/publication-of-a-retired-replica.md)
 - [A failed read was treated as lasting corruption](bugs/replication/read-errors-treated-as-corruption.md)
+- [Two remainders of the fixes of readiness and pairing (open)](bugs/replication/readiness-and-pairing-remainders.md)
 - [A notice from the bucket blocked a catch-up until the next publication](bugs/replication/recovered-notice-blocked-catch-up.md)
 - [A recovery did not wait for crashed ingesters that had restarted as queriers](bugs/replication/recovery-ignored-a-former-ingester.md)
 - [A restore, a rebuild of the ring and declare-lost omitted a missing level-0 object](bugs/replication/recovery-omitted-a-missing-object.md)
@@ -507,7 +543,9 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`remove-node` hid the node for which a recovery waited](bugs/replication/removal-hid-an-awaited-node.md)
 - [`remove-node A B` left A leaving when B was refused](bugs/replication/remove-node-applied-partly.md)
 - [`remove-node --wait` printed "a replica of 0 partitions"](bugs/replication/remove-node-wait-named-no-cause.md)
+- [A restart beside a crashed peer needs the bucket for pushes (open)](bugs/replication/restart-beside-a-crashed-peer-needs-the-bucket.md)
 - [A restart undid the repair of a corrupt record](bugs/replication/restart-undid-wal-repair.md)
+- [A node that restarted without a link to the controller was ready, and refused every push](bugs/replication/restart-without-a-link-was-ready.md)
 - [A restarted peer forgot the WAL position that showed a rollback](bugs/replication/restarted-peer-forgot-wal-position.md)
 - [A data directory restored over itself counted as the same disk](bugs/replication/restore-in-place-was-trusted.md)
 - [A ring that is restored together with its version markers may be trusted (open)](bugs/replication/ring-restored-with-its-markers.md)
@@ -517,6 +555,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A stale abort let both holders drop intact copies](bugs/replication/stale-abort-dropped-intact-copies.md)
 - [A stop on a stalled disk neither ended nor warned](bugs/replication/stalled-disk-hid-the-stop-warning.md)
 - [A node with a stalled disk stayed ready](bugs/replication/stalled-disk-was-no-fault.md)
+- [Beside a dead node, a stalling node stopped a ring change](bugs/replication/stalling-node-stopped-a-ring-change.md)
 - [A node could not restart on a full disk](bugs/replication/start-failed-on-full-disk.md)
 - [A start needs the bucket](bugs/replication/start-needs-the-bucket.md)
 - [Queries failed for a minute after a large scale-down](bugs/replication/stopped-quorum-waited-for-the-dead-timeout.md)
@@ -533,7 +572,10 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 ## bugs/rules
 
 - [Alerts were sent only at evaluations](bugs/rules/alert-not-resent.md)
+- [In an outage of the bucket, a change of the evaluator brought back old rules](bugs/rules/copies-had-old-rules.md)
+- [Damaged settings stopped the resends of a group whose queries all fail](bugs/rules/damaged-settings-stopped-resends.md)
 - [A restore drill sent false alerts](bugs/rules/drill-sent-alerts.md)
+- [An alert fired before its `for` after an isolation of the evaluator](bugs/rules/early-alert-after-isolation.md)
 - [An edit dropped queued samples if any rule of the tenant failed](bugs/rules/edit-dropped-queued-samples.md)
 - [`rules test` refused a file with an empty group](bugs/rules/empty-group-in-rule-file.md)
 - [A new runner resent nothing until its first evaluation ended](bugs/rules/first-evaluation-stopped-resends.md)
@@ -551,13 +593,18 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A group that was created again skipped `for`](bugs/rules/recreated-group-skipped-for.md)
 - [A repeated YAML key exhausted a node's memory](bugs/rules/repeated-yaml-key.md)
 - [A resolution was sent once](bugs/rules/resolution-sent-once.md)
+- [An evaluator that resumes in an outage of the bucket misses edits (open)](bugs/rules/returning-evaluator-in-an-outage.md)
 - [Listing rules exceeded the memory limit](bugs/rules/rule-list-memory.md)
+- [A slow bucket stopped the alerts of a group with a failing rule](bugs/rules/slow-bucket-stopped-alerts.md)
 - [A slow group sent alerts that had already expired](bugs/rules/slow-group-sent-expired-alerts.md)
 - [Slow templates held the shared memory pool](bugs/rules/slow-templates-held-memory.md)
 - [`startsAt` made Alertmanager skip `group_wait`](bugs/rules/starts-at-skipped-group-wait.md)
 - [Stored alerts were outside the tenant's 8 MiB](bugs/rules/stored-alerts-memory.md)
 - [Stored rules were outside the memory budget](bugs/rules/stored-rules-memory.md)
 - [A takeover at the end of an outage fired from old alerts](bugs/rules/takeover-after-outage.md)
+- [A takeover dropped the first alert of a group](bugs/rules/takeover-dropped-first-alert.md)
+- [A takeover lost a resolution that was stored but not sent](bugs/rules/takeover-lost-resolution.md)
+- [A takeover of rules needed the bucket](bugs/rules/takeover-needed-the-bucket.md)
 - [An alert that fired only during a takeover was sent only as resolved](bugs/rules/takeover-omitted-short-alerts.md)
 - [The templates of one rule took 700 MiB](bugs/rules/template-caches.md)
 - [The duration of a query timeout counted toward `for`](bugs/rules/timeouts-counted-toward-for.md)
@@ -577,6 +624,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`admin compact` never returned while a level-0 object was missing](bugs/storage/compact-hung-on-a-missing-object.md)
 - [Concurrent erasures exhausted the conflict retries](bugs/storage/concurrent-erasures.md)
 - [A corrupt identity was not reported as damage](bugs/storage/corrupt-identity-was-not-named.md)
+- [A damaged manifest with a corrupt marker stopped a recovery](bugs/storage/corrupt-marker-stopped-a-recovery.md)
 - [One corrupt section gave every tenant 503 after a scale-down](bugs/storage/corrupt-section-stopped-a-scale-down.md)
 - [A node with credentials from a pipe waited forever](bugs/storage/credentials-from-a-pipe.md)
 - [One tenant's damaged manifest blocked ring changes, and then failed all tenants](bugs/storage/damaged-manifest-blocks-other-tenants.md)
@@ -591,6 +639,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A resumed tail omitted a retry that a round had dropped as a copy](bugs/storage/late-retry-in-a-round.md)
 - [After a ledger's rebuild, a published object appeared lost](bugs/storage/ledger-rebuild-forgets-objects.md)
 - [A publication that outlasted two garbage collections never committed](bugs/storage/long-publication-never-committed.md)
+- [After the loss of the ring, a short listing hid flushed lines](bugs/storage/lost-ring-hid-level0-objects.md)
 - [Two merges each omitted a line because of the other's copy](bugs/storage/merges-omitted-each-others-copy.md)
 - [One node's file decided a new tenant's retention](bugs/storage/new-tenant-retention-from-one-file.md)
 - [Retention stopped without a node of the compactor role](bugs/storage/no-compactor-stopped-retention.md)
@@ -603,9 +652,11 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`rebuild manifests/Default` did not name the key that it needs](bugs/storage/rebuild-did-not-name-the-key.md)
 - [A slow or interrupted rebuild left a manifest with deleted objects](bugs/storage/rebuild-lists-deleted-objects.md)
 - [A rebuild of a ledger that never existed kept every node from starting](bugs/storage/rebuild-of-unknown-key.md)
+- [A rebuild returned before the other nodes knew of it](bugs/storage/rebuild-returned-before-nodes-knew.md)
 - [A rebuild returns expired lines (open)](bugs/storage/rebuild-returned-expired-lines.md)
 - [A rebuild never committed while its tenant kept publishing](bugs/storage/rebuild-starves-beside-writers.md)
 - [After `repair-ring --rebuild`, a short listing hid flushed lines](bugs/storage/rebuilt-ring-hid-level0-objects.md)
+- [Two recoveries and a rebuild that still wait (open)](bugs/storage/repairs-that-lack-evidence.md)
 - [A manifest that was restored beside a commit lost lines](bugs/storage/repeated-manifest-version.md)
 - [New and idle tenants cost more requests and time than they needed](bugs/storage/requests-of-small-tenants.md)
 - [A resend was dropped as a copy of a corrupt object](bugs/storage/resend-dropped-after-an-earlier-verification.md)
@@ -693,6 +744,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A clock test began before all nodes had the wrong time](bugs/tests/tail-clock-setup.md)
 - [Tests depended on the machine's load and on other tests](bugs/tests/tests-depended-on-load-and-on-other-tests.md)
 - [Tests assumed that a push is stored in one partition](bugs/tests/tests-ignored-hedged-pushes.md)
+- [Some tests proved less than they seemed to](bugs/tests/tests-proved-less-than-they-seemed.md)
 
 ## bugs/web
 
