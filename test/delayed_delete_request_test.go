@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/admin"
 	"ringlog/internal/localcluster"
 )
 
@@ -64,11 +65,49 @@ func TestDelayedDeleteRequestDoesNotUndoACancellation(t *testing.T) {
 			requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
 			requireEqual(t, http.StatusConflict, statusCode)
 
-			// A request that follows the cancellation needs no further step.
-			client.cancelDeletion(addRequest(client)).requireStatus(http.StatusNoContent)
-			addRequest(client)
+			// A request that has waited in a gateway has the same bytes as this one.
+			refusal := client.send(http.MethodPost, path, nil).requireStatus(http.StatusConflict, admin.BaseVersionHeader)
+			requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
+			confirmingClient := client.withHeader(admin.BaseVersionHeader, refusal.header.Get(admin.BaseVersionHeader))
+			id := addRequest(confirmingClient)
+			requireEqual(t, id, addRequest(otherClient))
+
+			// A delayed attempt of the confirmed request does not undo the next cancellation.
+			otherClient.cancelDeletion(id).requireStatus(http.StatusNoContent)
+			confirmingClient.send(http.MethodPost, path, nil).requireStatus(http.StatusPreconditionFailed)
+			requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
 		}
 	}
+}
+
+// The canceled request differs from the delayed one, so only the time of the arrival can cause the refusal.
+func TestPausedNodeDetectsTheDelayOfADeleteRequestWithALateBody(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client, otherClient := cluster.getClient(t, 0, "acme"), cluster.getClient(t, 1, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "kept"))
+	address, form := strings.TrimPrefix(client.baseURL, "http://"), encodeParameters(`query={app="a"}`, "start=0")
+	connection, err := net.Dial("tcp", address)
+	requireNoError(t, err)
+	defer connection.Close()
+	requireNoError(t, cluster.Nodes[0].Signal(syscall.SIGSTOP))
+	_, err = fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: %s\r\nX-Scope-OrgID: acme\r\nExpect: 100-continue\r\n"+
+		"Content-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n", deletePath, address, len(form))
+	requireNoError(t, err)
+	otherClient.cancelDeletion(otherClient.requestDeletion(`{app="b"}`)).requireStatus(http.StatusNoContent)
+	time.Sleep(minPauseDuration)
+	requireNoError(t, cluster.Nodes[0].Signal(syscall.SIGCONT))
+	reader := bufio.NewReader(connection)
+	readStatus := func() int {
+		received, err := http.ReadResponse(reader, nil)
+		requireNoError(t, err)
+		requireNoError(t, received.Body.Close())
+		return received.StatusCode
+	}
+	requireEqual(t, http.StatusContinue, readStatus())
+	_, err = fmt.Fprint(connection, form)
+	requireNoError(t, err)
+	requireEqual(t, http.StatusConflict, readStatus())
 }
 
 func TestDelayedCancellationDoesNotUndoARepetition(t *testing.T) {

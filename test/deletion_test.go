@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/admin"
 	"ringlog/internal/catalog"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/model"
@@ -29,6 +30,13 @@ const (
 func (c apiClient) requestDeletion(query string) string {
 	c.t.Helper()
 	return c.send(http.MethodPost, deletePath+"?"+encodeParameters("query="+query, "start=0"), nil).requireStatus(http.StatusNoContent).header.Get(deleteRequestHeader)
+}
+
+// repeatCanceledDeletion is requestDeletion for a query whose request was canceled.
+func (c apiClient) repeatCanceledDeletion(query string) string {
+	c.t.Helper()
+	refusal := c.send(http.MethodPost, deletePath+"?"+encodeParameters("query="+query, "start=0"), nil).requireStatus(http.StatusConflict)
+	return c.withHeader(admin.BaseVersionHeader, refusal.header.Get(admin.BaseVersionHeader)).requestDeletion(query)
 }
 
 func (c apiClient) cancelDeletion(id string) response {
@@ -157,8 +165,8 @@ func TestDeletedLinesLeaveAnswersAndStorage(t *testing.T) {
 	cluster.Nodes[2].Kill()
 	var lastID string
 	for _, tenant := range tenants {
-		cluster.getClient(t, 0, tenant.name).requestDeletion(secretLineQuery)
-		lastID = cluster.getClient(t, 1, tenant.name).requestDeletion(secretStreamQuery)
+		cluster.getClient(t, 0, tenant.name).repeatCanceledDeletion(secretLineQuery)
+		lastID = cluster.getClient(t, 1, tenant.name).repeatCanceledDeletion(secretStreamQuery)
 	}
 	// The status waits for the WAL of the stopped node, but nothing else does.
 	waitUntil(t, "only the stopped node has the text", func() bool {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/big"
 	"net/http"
 	"slices"
@@ -22,7 +23,7 @@ import (
 
 func (s *server) registerDeletionRoutes() {
 	handle := func(method string, serve tenantHandler) {
-		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, s.auditTenantChanges(s.admitRead(serve)))
+		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, withRequestTimes(s.auditTenantChanges(s.admitRead(serve))))
 	}
 	handle(http.MethodGet, reauthorizeResponse(s.serveDeleteRequestList))
 	handle(http.MethodPost, s.withTenantBaseVersion(s.serveDeleteRequest))
@@ -92,14 +93,30 @@ func (s *server) withTenantBaseVersion(serve tenantHandler) tenantHandler {
 // until it has its base version.
 const maxHandlerDelay, maxCatchUpDelay = 2 * time.Millisecond, time.Second
 
+type requestTimesKey struct{}
+
+type requestTimes struct{ arrival, start time.Time }
+
+// withRequestTimes must precede the reading of the body, since the kernel has the time of only the last data that it has received.
+func withRequestTimes(serve tenantHandler) tenantHandler {
+	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+		arrival, start := httpserver.GetRequestTimes(request.Context())
+		return serve(writer, request.WithContext(context.WithValue(request.Context(), requestTimesKey{}, requestTimes{arrival, start})), tenantID)
+	}
+}
+
 // applyArrivalVersion keeps a delayed request from undoing a change that this node has loaded since its arrival. A request that
 // is not delayed keeps its base version, since an idle node may load an earlier change only for that request.
 func (s *server) applyArrivalVersion(request *http.Request) context.Context {
-	arrival, start := httpserver.GetRequestTimes(request.Context())
-	if request.Header.Get(admin.BaseVersionHeader) != "" || start.Sub(arrival) <= maxHandlerDelay && time.Since(arrival) <= maxCatchUpDelay {
+	if request.Header.Get(admin.BaseVersionHeader) != "" {
 		return request.Context()
 	}
-	return tenant.WithBaseVersion(request.Context(), s.Tenants.GetVersionAt(arrival))
+	ctx := tenant.WithoutClientVersion(request.Context())
+	times, _ := ctx.Value(requestTimesKey{}).(requestTimes)
+	if times.start.Sub(times.arrival) <= maxHandlerDelay && time.Since(times.arrival) <= maxCatchUpDelay {
+		return ctx
+	}
+	return tenant.WithBaseVersion(ctx, s.Tenants.GetVersionAt(times.arrival))
 }
 
 func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
@@ -110,6 +127,11 @@ func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Re
 		return parameters.err
 	}
 	id, err := s.Tenants.AddDeleteRequest(ctx, tenantID, deletion, time.Unix(0, parameters.now))
+	if errors.Is(err, tenant.ErrRecentlyCanceled) {
+		version := strconv.FormatUint(s.Tenants.GetVersion(), 10)
+		writer.Header().Set(admin.BaseVersionHeader, version)
+		return fmt.Errorf("%w. Nothing is deleted; if the request is intended, repeat it with the header '%s: %s'", err, admin.BaseVersionHeader, version)
+	}
 	if err != nil {
 		return err
 	}

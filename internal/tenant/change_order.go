@@ -20,8 +20,8 @@ import (
 // commit's version for the settings that it names, even if it alters none. It is refused if it would alter one whose recorded version
 // exceeds its base version. No clock is involved, and no action of a node that may have crashed.
 
-// maxRecordedChanges bounds the keys of changeHistory.Versions with canceledSettingPrefix, and separately the others. Forgetting one
-// of the others can only cause a refusal.
+// maxRecordedChanges bounds the keys of changeHistory.Versions with canceledSettingPrefix, and separately the others without
+// guardSettingPrefix. Forgetting one of the others can only cause a refusal.
 const maxRecordedChanges = 128
 
 // The names of a tenant's settings that are not keys of Overrides.
@@ -100,7 +100,9 @@ func (h changeHistory) IsZero() bool { return len(h.Versions) == 0 && h.MaxEvict
 func (h *changeHistory) evictOldestChanges() {
 	isCanceledRequest := func(key string) bool { return strings.Contains(key, "/"+canceledSettingPrefix) }
 	h.evictSelectedChanges(isCanceledRequest)
-	h.MaxEvictedVersion = max(h.MaxEvictedVersion, h.evictSelectedChanges(func(key string) bool { return !isCanceledRequest(key) }))
+	h.MaxEvictedVersion = max(h.MaxEvictedVersion, h.evictSelectedChanges(func(key string) bool {
+		return !isCanceledRequest(key) && !strings.Contains(key, "/"+guardSettingPrefix)
+	}))
 }
 
 // evictSelectedChanges keeps at most maxRecordedChanges keys that satisfy isSelected. It returns the highest evicted version, or 0.

@@ -148,6 +148,9 @@ func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion mo
 			if err := t.checkNewRequests(tenant, next); err != nil {
 				return err
 			}
+			if err := cmp.Or(t.checkActive(tenant), t.checkNotRecentlyCanceled(ctx, tenant, request)); err != nil {
+				return err
+			}
 		} else {
 			repeated := &next.DeleteRequests[index]
 			id = repeated.ID
@@ -216,6 +219,7 @@ func (r *Registry) CancelDeleteRequest(ctx context.Context, tenant, id string, n
 		}
 		mayHaveApplied = true
 		t.recordChange(tenant, append(requests[index].listCanceledSettings(), cancellationSetting)...)
+		t.addCancellationGuards(tenant, requests[index], now)
 		t.setLifecycle(tenant, Lifecycle{current.State, slices.Delete(slices.Clone(requests), index, index+1)})
 		return nil
 	})

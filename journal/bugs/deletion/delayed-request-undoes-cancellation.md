@@ -15,9 +15,6 @@ is the one that the node had loaded at the arrival, so a later cancellation give
 **Cost.** A request that follows a cancellation can get one 409, if it waits and its node had not loaded that cancellation yet. Of 400 immediate
 repetitions on a busy machine, 100 of them at a node that is no replica, none did.
 
-**Remains.** A node does not detect a wait in a gateway or the network, a pause of under 12 ms, or a pause while later data arrives on the same HTTP/2
-connection. Outside Linux, it has no receive time. A node of the previous release checks nothing.
-
 **Tests.** `TestDelayedDeleteRequestDoesNotUndoACancellation`, `TestRequestWithTheVersionOfItsArrivalUndoesNoLaterCancellation`.
 
 ## Found in the review of that fix
@@ -28,6 +25,30 @@ An independent tester (a model) paused a node while the client's connection stay
 | --- | --- | --- |
 | A delayed cancellation undid a later repetition | Only a new request used the version of its arrival | Fixed: `TestDelayedCancellationDoesNotUndoARepetition` |
 | With `--auth=header`, a request that waited across `tenant delete` and `resume` hid the next owner's lines | The version was compared only with cancellations | Fixed: `TestDelayedRequestDoesNotApplyToTheNextOwner` |
-| A request whose form arrives after the pause, as with `Expect: 100-continue` or 147 kB, still undoes a cancellation | The kernel's receive time is read after the body | Open. A lead is to read it before a request's first read, and to take the base version before the body |
+| A request whose form arrives after the pause, as with `Expect: 100-continue` or 147 kB, still undoes a cancellation | The kernel's receive time is read after the body | Fixed: it is read before the body. `TestPausedNodeDetectsTheDelayOfADeleteRequestWithALateBody` |
 
-Both tests failed without their fixes.
+The tests failed without their fixes.
+
+## Waits that no node sees
+
+The time of the arrival does not show a wait in a gateway, a pause of under 12 ms, or a pause while later data arrives on the same HTTP/2 connection.
+A node gets the same bytes at the same times in these histories:
+
+1. Attempt A waits in a gateway. Its repetition B is stored and canceled. A arrives, and must be refused.
+2. B is stored and canceled. The client then sends A, which must be stored.
+
+So one of them needs a further step, and the lines are kept when in doubt.
+
+**Fix.** A cancellation stores a guard for an hour. An equal request without `X-Ringlog-Settings-Version` gets 409, with the value of that header. The value
+is a version, and not a flag, so that a delayed attempt of the confirmed request cannot undo the next cancellation.
+
+**Cost.** A program that cancels a request and files it again within an hour must send the header, or change a parameter. One that only repeats after a 409
+succeeds after that hour.
+
+**Remains.** An attempt that arrives later than an hour, by the histories above. An unlimited guard would stop a periodic job for good after one cancellation.
+A page has 1,024 guards, two for a request without `end`, and evicts those of the tenant that has most. A node of the previous release stores and checks none.
+
+The time of the arrival is still used: no equal request precedes a delayed cancellation, or a request that waits across a change of the owner.
+
+**Tests.** `TestDelayedDeleteRequestDoesNotUndoACancellation`, `TestRepetitionOfARecentCancellationNeedsAVersionFromItsClient`,
+`TestCancellationsOfOneTenantEvictNoGuardOfAnother`.
