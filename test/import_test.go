@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -180,31 +184,95 @@ func (f importFixture) pushTie(tenant, key string, offset int64, lines []string,
 	requireNoError(f.T, f.newClient(tenant).Push(f.Context(), batch.Encode(), key))
 }
 
-func TestImportsOfLinesThatTheTenantHas(t *testing.T) {
+// listRows returns the rows of an export of tenant, without the header.
+func (f importFixture) listRows(tenant string) []string {
+	return strings.Split(f.exportAll(tenant), "\n")[1:]
+}
+
+func TestImportStoresNoLineAgainThatHasAnotherIdentity(t *testing.T) {
 	t.Parallel()
 	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
-	const title = "An import can repeat or reorder lines that the tenant has"
-	importAfterFilter := func(source, filter string) error {
-		target := fmt.Sprint(source, "-", len(filter))
-		f.requireImport(target, f.exportRange(source, `{app="a"}`+filter, 0, importedDuration))
-		_, err := f.importRows(target, f.exportAll(source))
-		return err
-	}
-	f.pushTie("ordered", "", 1e6, []string{"started", "declined"})
-	f.pushTie("leveled", "", 100, []string{"started"}, model.Label{Name: model.DetectedLevelLabel, Value: "info"})
-	f.pushTie("leveled", "", 100, []string{"declined"}, model.Label{Name: model.DetectedLevelLabel, Value: "error"})
-	for _, source := range []string{"ordered", "leveled"} {
-		requireNoError(t, importAfterFilter(source, ""))
-		knownbug.Expect(t, title, func() error { return importAfterFilter(source, ` |= "declined"`) })
-	}
+	f.pushTie("keyed", "key", 1, []string{"line"})
+	// The tie has three origins.
+	f.pushTie("keyed", "first", 2, []string{"line", "other", "line"})
+	f.pushTie("keyed", "second", 2, []string{"line"})
+	f.pushTie("keyed", "", 2, []string{"line"}, model.Label{Name: model.DetectedLevelLabel, Value: "error"})
+	var batch client.Batch
+	batch.StartStream([]byte(`{app="a", detected_level="info"}`))
+	batch.AddEntry(baseTime.UnixNano()+3, []byte("line"), model.Label{Name: model.DetectedLevelLabel, Value: "unrecognized"},
+		model.Label{Name: "app" + model.CollisionSuffix, Value: "looks renamed"})
+	requireNoError(t, f.newClient("keyed").Push(t.Context(), batch.Encode(), ""))
+	expected := f.listRows("keyed")
+	f.requireImport("keyed", f.exportAll("keyed"))
+	requireEqual(t, expected, f.listRows("keyed"))
 
+	// These ties exceed a push, so a filter moves lines into another part.
+	var lines []string
+	for index := range 120 {
+		lines = append(lines, fmt.Sprint([]string{"paid", "declined"}[index/60], index%7, strings.Repeat("x", 10_000)))
+	}
+	f.pushTie("large", "", 0, lines)
+	f.pushTie("large", "", 1, lines)
+	for _, filters := range [][]string{{"", ` |= "declined"`}, {` |= "paid"`, ` |= "declined"`, ""}} {
+		target := fmt.Sprint("large", len(filters))
+		for _, filter := range filters {
+			f.requireImport(target, f.exportRange("large", `{app="a"}`+filter, 0, importedDuration))
+		}
+		requireEqual(t, f.listRows("large"), f.listRows(target))
+	}
+}
+
+func TestImportFailsBeforeItReordersOrRepeatsLines(t *testing.T) {
+	t.Parallel()
+	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	requireRefusal := func(target, source, expectedError string) {
+		expected := f.listRows(target)
+		if _, err := f.importRows(target, f.exportAll(source)); err == nil || !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("the import into %s has the error %v; expected %q", target, err, expectedError)
+		}
+		requireEqual(t, expected, f.listRows(target))
+	}
+	for _, offset := range []int64{0, 1} {
+		source, target := fmt.Sprint("source", offset), fmt.Sprint("target", offset)
+		f.pushTie(source, "", offset, []string{"started"}, model.Label{Name: model.DetectedLevelLabel, Value: "info"})
+		f.pushTie(source, "", offset, []string{"declined"}, model.Label{Name: model.DetectedLevelLabel, Value: "error"})
+		f.requireImport(target, f.exportRange(source, `{app="a"} |= "declined"`, 0, importedDuration))
+		requireRefusal(target, source, "not the order of the input")
+		unverified := migration.Import{Server: f.newClient(target), SkipsVerification: true, ReportProgress: func(migration.Progress) {}}
+		_, err := unverified.PushRows(t.Context(), strings.NewReader(f.exportAll(source)))
+		requireNoError(t, err)
+		requireEqual(t, slices.Sorted(slices.Values(f.listRows(source))), slices.Sorted(slices.Values(f.listRows(target))))
+	}
+	f.pushTie("twice", "", 1, []string{"line", "line"})
+	f.pushTie("once", "key", 1, []string{"line"})
+	requireRefusal("once", "twice", "fewer equal lines")
+}
+
+func TestImportWithoutTheScopeReadStoresNoLineAgain(t *testing.T) {
+	t.Parallel()
+	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	nodeURL, err := url.Parse(f.url)
+	requireNoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/push") {
+			proxy.ServeHTTP(writer, request)
+		} else {
+			http.Error(writer, "the token lacks the scope read", http.StatusForbidden)
+		}
+	}))
+	defer gateway.Close()
 	importOwnExport := func(tenant, key string) error {
 		f.pushTie(tenant, key, 1, []string{"line"})
-		_, err := f.importRows(tenant, f.exportAll(tenant))
-		return err
+		_, err := importFixture{t, gateway.URL}.importRows(tenant, f.exportAll(tenant))
+		requireNoError(t, err)
+		if count := strings.Count(f.exportAll(tenant), `"line":"line"`); count != 1 {
+			return fmt.Errorf("the line is stored %d times", count)
+		}
+		return nil
 	}
 	requireNoError(t, importOwnExport("unkeyed", ""))
-	knownbug.Expect(t, title, func() error { return importOwnExport("keyed", "key") })
+	knownbug.Expect(t, "An import without the scope read can repeat or reorder lines", func() error { return importOwnExport("keyed", "key") })
 }
 
 func TestExportsBeforeAndAfterMovesHaveOneSource(t *testing.T) {

@@ -75,7 +75,8 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Store the lines of an export",
 		Long: `Import pushes the rows that 'ringlog export' or 'ringlog query --output json' wrote, and compares them with the stored lines.
-FILE may be compressed, or - for standard input. Importing a file again stores nothing twice.`,
+FILE may be compressed, or - for standard input. Importing a file again stores nothing twice. Without --no-verify, the import
+stops before rows that the tenant's lines would give another order.`,
 		Example: "  ringlog import history.jsonl --tenant acme",
 		Args:    cobra.ExactArgs(1),
 	}

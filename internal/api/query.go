@@ -112,6 +112,8 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 		Rewind:      getParameter(parameters, "rewind", false, parseBoolean),
 		Interval:    parameters.getDuration("interval", 0),
 		CurrentTime: parameters.now,
+
+		ListsIdentities: getParameter(parameters, "identities", false, parseBoolean),
 	}
 	if parameters.err != nil {
 		return parameters.err

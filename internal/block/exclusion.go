@@ -68,6 +68,15 @@ func (e Exclusions) ExemptEntries(run model.Run) {
 	}
 }
 
+// ExemptResentEntries is ExemptEntries for entries with the origins of stored copies that e spares. It keeps those origins.
+func (e Exclusions) ExemptResentEntries(run model.Run) {
+	exempted := model.Run{Key: run.Key, Entries: slices.Clone(run.Entries)}
+	e.ExemptEntries(exempted)
+	for index := range run.Entries {
+		run.Entries[index].ResendDelay = exempted.Entries[index].ResendDelay
+	}
+}
+
 // applyExclusions deselects the rows that s.options.Exclusions excludes.
 func (s *Scanner) applyExclusions(r *Rows) error {
 	if len(s.options.Exclusions) == 0 {

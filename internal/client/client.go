@@ -42,6 +42,7 @@ type Config struct {
 	// reportPartialAnswer is nil unless queries accept partial answers.
 	reportPartialAnswer func(warning string)
 	acceptsEntryLists   bool
+	listsIdentities     bool
 	skipsCachedResults  bool
 }
 

@@ -59,6 +59,13 @@ func (c *Client) WithStoredBytes() *Client {
 	return &Client{config}
 }
 
+// WithStoredIdentities returns a Client whose log queries give each entry the parsed label model.StoredIdentityName, if the server is Ringlog.
+func (c *Client) WithStoredIdentities() *Client {
+	config := c.config
+	config.listsIdentities = true
+	return &Client{config}
+}
+
 // WithoutCachedResults returns a Client whose queries the server computes anew.
 func (c *Client) WithoutCachedResults() *Client {
 	config := c.config
@@ -122,6 +129,9 @@ func (c *Client) sendRead(ctx context.Context, path string, parameters url.Value
 	defer responseBuffers.Put(buffer)
 	if c.config.reportPartialAnswer != nil {
 		parameters.Set("allow_partial", "true")
+	}
+	if c.config.listsIdentities {
+		parameters.Set("identities", "true")
 	}
 	var header http.Header
 	request := Request{

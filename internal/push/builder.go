@@ -29,6 +29,8 @@ type builder struct {
 	// defaultTimestamp is that of the entries without one. reset keeps it.
 	defaultTimestamp int64
 	isImport, hasKey bool
+	// storedIdentityText is the value of model.StoredIdentityName for the next entry, or nil.
+	storedIdentityText []byte
 	// hasEntryIDs is set if the metadata of every entry has an ID that the client chose.
 	hasEntryIDs bool
 
@@ -178,13 +180,15 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	if len(b.entries) == cap(b.entries) {
 		b.entries = growEntries(b.entries)
 	}
-	var origin uint64
+	var identity model.StoredIdentity
 	if b.isImport {
-		origin = b.getImportLevelOrigin(&metadata, line)
+		identity = b.takeImportIdentity(&metadata, line)
 	} else {
-		origin = getLevelOrigin(&b.stream, &metadata, line)
+		identity.Origin = getLevelOrigin(&b.stream, &metadata, line)
 	}
-	b.entries = append(b.entries, model.Entry{Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level, Origin: origin})
+	b.entries = append(b.entries, model.Entry{
+		Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level, Origin: identity.Origin, Occurrence: identity.Occurrence,
+	})
 	b.streams[len(b.streams)-1].end = int32(len(b.entries))
 }
 

@@ -25,6 +25,8 @@ type Batch struct {
 	// UntimedHash is the content hash of a push with an idempotency key and valid entries without a timestamp, or else 0. Its attempts
 	// store the same entries only if they have the same firstArrival in DecodeAttempt.
 	UntimedHash uint64
+	// HasStoredIdentities is set for a LokiImport whose entries each name their model.StoredIdentity, which must not change.
+	HasStoredIdentities bool
 }
 
 // Rejection describes the invalid part of a push. If the whole push is valid, it has at most Items.
@@ -93,7 +95,9 @@ func (d *Decoder) DecodeAttempt(request *Request, limits Limits, sizeLimit int, 
 	if err != nil {
 		return Batch{}, err
 	}
-	d.batch.Runs = d.buildRuns(request, contentHash)
+	if d.batch.Runs = d.buildRuns(request, contentHash); d.err != nil {
+		return Batch{}, d.err
+	}
 	batch := d.batch
 	if d.firstCause != "" {
 		batch.Rejection.Message = fmt.Sprintf("%d entries rejected, %d accepted; first cause: %s",

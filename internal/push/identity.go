@@ -31,10 +31,10 @@ type runBuffers struct {
 // result of decodeMessage.
 func (b *builder) buildRuns(request *Request, contentHash uint64) []model.Run {
 	b.sortRuns()
-	if b.isImport {
-		b.assignImportOrigins(request.KeyHash)
-	} else {
+	if !b.isImport {
 		b.assignOrigins(request, contentHash)
+	} else if !b.batch.HasStoredIdentities {
+		b.assignImportOrigins(request.KeyHash)
 	}
 	if b.batch.Rejection.EntryCount > 0 {
 		b.removeRejectedEntries()
@@ -174,7 +174,9 @@ func (b *builder) numberEqualTimestamps(entries []model.Entry) {
 		for ; count < len(entries) && entries[count].Timestamp == entries[0].Timestamp; count++ {
 			entries[count].Position = uint32(count)
 		}
-		if count > 1 {
+		if count > 1 && b.batch.HasStoredIdentities {
+			b.checkStoredIdentities(entries[:count])
+		} else if count > 1 {
 			b.numberOccurrences(entries[:count])
 		}
 		entries = entries[count:]

@@ -2,12 +2,31 @@ package push
 
 import (
 	"cmp"
+	"slices"
 
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 )
 
 // importLevelShift is the position of the level in the Occurrence of an imported entry. MaxEntries fits the lower bits.
 const importLevelShift = 24
+
+// takeImportIdentity returns the stored identity that the next entry names, or else the result of getImportLevelOrigin.
+func (b *builder) takeImportIdentity(metadata *metadataSummary, line []byte) model.StoredIdentity {
+	text := b.storedIdentityText
+	b.storedIdentityText = nil
+	if len(b.entries) == 0 {
+		b.batch.HasStoredIdentities = text != nil
+	}
+	if text == nil && !b.batch.HasStoredIdentities {
+		return model.StoredIdentity{Origin: b.getImportLevelOrigin(metadata, line)}
+	}
+	identity, isValid := model.ParseStoredIdentity(viewString(text))
+	if !isValid || !b.batch.HasStoredIdentities {
+		b.fail(status.Errorf(status.InvalidArgument, "%s is %.40q; all entries of the push or none need a value that a query has returned", model.StoredIdentityName, text))
+	}
+	return identity
+}
 
 // getImportLevelOrigin is getLevelOrigin for LokiImport.
 func (b *builder) getImportLevelOrigin(metadata *metadataSummary, line []byte) uint64 {
@@ -21,21 +40,36 @@ func (b *builder) getImportLevelOrigin(metadata *metadataSummary, line []byte) u
 	return origin
 }
 
-// assignImportOrigins replaces assignOrigins for LokiImport. Its client sends all entries of a stream and timestamp in one push, so
-// the occurrence distinguishes them, and no origin depends on the push's other streams and timestamps.
+// assignImportOrigins replaces assignOrigins for LokiImport. Its client sends all entries of a stream and timestamp in one push. The
+// occurrence distinguishes the equal ones, and includes the result of getImportLevelOrigin, so no identity depends on the other entries.
 //
-// The entries of a timestamp share an origin, which keeps their order. It is keyHash, or else the one that the first entry would have
-// in an agent's push with a fine clock. An entry's level goes into its occurrence if that origin does not represent it.
+// The entries share the origin keyHash, which keeps their order. Without a key, that is the origin in an agent's push with a fine clock.
 func (b *builder) assignImportOrigins(keyHash uint64) {
 	for _, run := range b.runs {
-		var sharedLevelOrigin uint64
 		for index := range run.Entries {
 			entry := &run.Entries[index]
-			if keyHash == 0 && entry.Position == 0 {
-				sharedLevelOrigin = entry.Origin
-			}
-			entry.Occurrence |= uint32(entry.Origin^sharedLevelOrigin) << importLevelShift
-			entry.Origin = cmp.Or(keyHash, sharedLevelOrigin)
+			entry.Occurrence |= uint32(entry.Origin) << importLevelShift
+			entry.Origin = keyHash
+		}
+	}
+}
+
+// checkStoredIdentities fails the push unless tie, which has one stream and timestamp, is in the order of model.CompareEntries and
+// has no identity twice.
+func (b *builder) checkStoredIdentities(tie []model.Entry) {
+	b.indexes = b.indexes[:0]
+	for index := range tie {
+		b.indexes = append(b.indexes, int32(index))
+	}
+	compare := func(x, y int32) int {
+		return cmp.Or(cmp.Compare(tie[x].Occurrence, tie[y].Occurrence), compareContent(&tie[x], &tie[y]))
+	}
+	slices.SortFunc(b.indexes, compare)
+	for index := 1; index < len(tie); index++ {
+		if tie[index].Origin != tie[0].Origin || compare(b.indexes[index-1], b.indexes[index]) == 0 {
+			b.fail(status.Errorf(status.InvalidArgument, "the entries of a stream at timestamp %d need one origin in %s, and distinct occurrences if they are equal",
+				tie[0].Timestamp, model.StoredIdentityName))
+			return
 		}
 	}
 }

@@ -55,6 +55,8 @@ type metadataSummary struct {
 func (b *builder) addMetadata(key, value []byte, rank pairRank) {
 	switch {
 	case len(value) == 0:
+	case b.isImport && string(key) == model.StoredIdentityName:
+		b.storedIdentityText = value
 	case !b.canAddPair(viewString(key), rank):
 		b.truncated |= truncatedMetadata
 	case len(key) > maxLayoutKeyBytes:

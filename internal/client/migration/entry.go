@@ -3,6 +3,7 @@ package migration
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -24,12 +25,16 @@ type importedEntry struct {
 	timestamp int64
 	line      []byte
 	metadata  model.Labels
-	// hash is the result of hashEntry.
-	hash uint64
+	// hash is the result of hashEntry, and pairsHash that of hashPairs.
+	hash, pairsHash uint64
 	// level is the result of findLevel.
 	level model.Level
 	// sectionIndex is that of importRun.
 	sectionIndex int
+	// partIndex is set by divideTies.
+	partIndex int
+	// storedIdentity is that of the tenant's copy of the entry, or nil.
+	storedIdentity *model.StoredIdentity
 }
 
 // newImportedEntry copies parsed. previousStream may be nil.
@@ -45,12 +50,38 @@ func newImportedEntry(parsed row, previousStream *importedStream, sectionIndex i
 			metadata[index].Name = name
 		}
 	}
-	return importedEntry{stream, parsed.timestamp, bytes.Clone(parsed.line), metadata, hashEntry(string(parsed.line), metadata), findLevel(metadata), sectionIndex}
+	return importedEntry{
+		stream: stream, timestamp: parsed.timestamp, line: bytes.Clone(parsed.line), metadata: metadata,
+		hash: hashEntry(string(parsed.line), metadata), pairsHash: hashPairs(parsed.metadata), level: findLevel(metadata), sectionIndex: sectionIndex,
+	}
 }
+
+// setStoredCopy makes the push of e a resend of found.
+func (e *importedEntry) setStoredCopy(found *storedCopy) {
+	e.storedIdentity, e.metadata = &found.identity, found.pushedMetadata
+}
+
+func (e importedEntry) getContentKey() contentKey { return contentKey{e.hash, e.pairsHash, e.level} }
 
 func (e importedEntry) hasFineTimestamp() bool { return e.timestamp%int64(time.Millisecond) != 0 }
 
 func (e importedEntry) getTieKey() tieKey { return tieKey{e.stream.hash, e.timestamp} }
+
+func hasSameTie(x, y *importedEntry) bool { return x.getTieKey() == y.getTieKey() }
+
+// splitEntries yields the maximal subslices of entries whose elements belong with their first one.
+func splitEntries(entries []importedEntry, belongsTogether func(first, other *importedEntry) bool) iter.Seq[[]importedEntry] {
+	return func(yield func([]importedEntry) bool) {
+		for start, end := 0, 0; start < len(entries); start = end {
+			for end = start + 1; end < len(entries) && belongsTogether(&entries[start], &entries[end]); {
+				end++
+			}
+			if !yield(entries[start:end]) {
+				return
+			}
+		}
+	}
+}
 
 // noLevel stands for a level that is absent, or that the server would replace.
 const noLevel = model.LevelCount
@@ -73,6 +104,9 @@ func hashLabels(labels model.Labels, omittedName string) (hash uint64) {
 	}
 	return hash
 }
+
+// hashPairs covers the names and values of metadata as a query returns it, without the level.
+func hashPairs(metadata model.Labels) uint64 { return hashLabels(metadata, model.DetectedLevelLabel) }
 
 // hashEntry omits what the server may add or change: the level, and the names of the metadata.
 func hashEntry(line string, metadata model.Labels) uint64 {

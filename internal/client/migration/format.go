@@ -61,8 +61,8 @@ var errNotAnEntry = errors.New(`expected "timestamp", "labels" and "line", as 'r
 
 // rowParser parses rows, each of which is valid until the next call.
 type rowParser struct {
-	parser           fastjson.Parser
-	labels, metadata model.Labels
+	parser                   fastjson.Parser
+	labels, metadata, parsed model.Labels
 }
 
 func (p *rowParser) parseRow(text []byte) (row, error) {
@@ -90,16 +90,16 @@ func (p *rowParser) parseRow(text []byte) (row, error) {
 	return row{timestamp: timestamp.UnixNano(), labels: p.labels, metadata: p.metadata, line: line.GetStringBytes()}, nil
 }
 
-// parseMetadata reads client.Entry.Fields.
-func (p *rowParser) parseMetadata(fields []byte) (metadata model.Labels, err error) {
+// parseFields reads client.Entry.Fields.
+func (p *rowParser) parseFields(fields []byte) (metadata, parsed model.Labels, err error) {
 	if len(fields) == 0 {
-		return metadata, nil
+		return nil, nil, nil
 	}
 	value, err := p.parser.ParseBytes(fields)
-	if err != nil || !parseLabels(&p.metadata, value.Get(metadataMember)) {
-		return nil, fmt.Errorf("invalid structured metadata in %.100q", fields)
+	if err != nil || !parseLabels(&p.metadata, value.Get(metadataMember)) || !parseLabels(&p.parsed, value.Get("parsed")) {
+		return nil, nil, fmt.Errorf("invalid structured metadata in %.100q", fields)
 	}
-	return p.metadata, nil
+	return p.metadata, p.parsed, nil
 }
 
 func parseFraming(value *fastjson.Value) (row, error) {

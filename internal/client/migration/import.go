@@ -21,7 +21,7 @@ type Import struct {
 	Server *client.Client
 	// FirstRowNumber omits the pushes of the batches that end before that row.
 	FirstRowNumber int
-	// SkipsVerification omits the comparison with the stored lines.
+	// SkipsVerification omits the comparison with the stored lines, and pushes rows that would fail it.
 	SkipsVerification bool
 	ReportProgress    func(Progress)
 }
@@ -37,10 +37,14 @@ type ImportResult struct {
 
 // PushRows stores the rows of exports or of client.OutputJSON, which may be compressed.
 //
-// The identities of the entries depend only on the rows, so a repeated import stores nothing twice. Entries that the server
+// An entry's identity is that of its stored copy, or else depends only on the rows, so a repeated import stores nothing twice. Entries that the server
 // rejects, or that fail the verification, do not stop it, and give an error at the end.
 func (i Import) PushRows(ctx context.Context, input io.Reader) (ImportResult, error) {
-	r := importRun{Import: i, verifier: verifier{server: i.Server.WithStoredBytes(), skipsComparison: i.SkipsVerification}}
+	server := i.Server.WithStoredBytes()
+	r := importRun{
+		Import: i, verifier: verifier{reader: rangeReader{server: server}, isStopped: i.SkipsVerification},
+		finder: copyFinder{reader: rangeReader{server: server.WithStoredIdentities()}, acceptsDifferences: i.SkipsVerification},
+	}
 	err := r.pushInput(ctx, input)
 	if r.rejectedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the server rejected %d of %d lines; first cause: %s", r.rejectedCount, r.pushedCount, r.firstCause))
@@ -53,6 +57,7 @@ func (i Import) PushRows(ctx context.Context, input io.Reader) (ImportResult, er
 type importRun struct {
 	Import
 	parser   rowParser
+	finder   copyFinder
 	verifier verifier
 	encoder  pushEncoder
 
@@ -184,7 +189,11 @@ func (r *importRun) pushBatch(ctx context.Context, next *importedEntry) error {
 			requests = append(requests, request)
 		}
 	} else if !isSkipped {
-		requests = r.encoder.encodeImportPushes(r.verifier.omitAgentEntries(ctx, r.batch), cmp.Or(r.export.TenantHash, r.export.Source))
+		entries, source := divideTies(r.batch), cmp.Or(r.export.TenantHash, r.export.Source)
+		if err := r.finder.assignStoredIdentities(ctx, entries, source); err != nil {
+			return fmt.Errorf("no row from %d on was pushed: %w", r.firstNumber, err)
+		}
+		requests = r.encoder.encodeImportPushes(entries, source)
 	}
 	for _, request := range requests {
 		if err := r.sendPush(ctx, request); err != nil {

@@ -93,6 +93,10 @@ func TestIdentitiesOfImportedEntriesArePartOfTheFormat(t *testing.T) {
 	for version, expectedDigest := range map[int]string{1: "4c69c67ded7ad19e", 2: "c5ee8bebd260af0c"} {
 		var identities []string
 		server := newClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "/query_range") {
+				fmt.Fprint(writer, `{"data":{"resultType":"streams","result":[]}}`)
+				return
+			}
 			body, readError := io.ReadAll(request.Body)
 			pushed := push.Request{Body: body, KeyHash: push.HashIdempotencyKey(request.Header.Get("Idempotency-Key")), Arrival: start.UnixMicro()}
 			if request.URL.Path == "/import/push" {

@@ -49,6 +49,68 @@ func (p *pushEncoder) encodeLokiPush(batch []importedEntry) client.Request {
 	return client.NewPushRequest(p.encodeBody(batch), idempotencyKey)
 }
 
+// divideTies returns a copy of batch in which the entries of each stream are adjacent. It divides the entries of each stream and
+// timestamp into parts that fit a push. batch is sorted, and has all rows of its timestamps.
+func divideTies(batch []importedEntry) []importedEntry {
+	entries := slices.Concat(groupByStream(batch)...)
+	for tie := range splitEntries(entries, hasSameTie) {
+		assignPartIndexes(tie, func(_, _ *importedEntry) bool { return true })
+	}
+	return entries
+}
+
+// assignPartIndexes divides tie into the longest parts that fit a push, and whose entries can share one with their first.
+func assignPartIndexes(tie []importedEntry, canSharePush func(first, other *importedEntry) bool) {
+	partIndex, start, byteCount := 0, 0, 0
+	for index := range tie {
+		entryBytes := tie[index].measureBytes()
+		if index > start && (byteCount+entryBytes > maxPushBytes || !canSharePush(&tie[start], &tie[index])) {
+			partIndex, start, byteCount = partIndex+1, index, 0
+		}
+		tie[index].partIndex, byteCount = partIndex, byteCount+entryBytes
+	}
+}
+
+func (e *importedEntry) measureBytes() int {
+	byteCount := entryOverheadBytes + len(e.line)
+	for _, pair := range e.metadata {
+		byteCount += len(pair.Name) + len(pair.Value)
+	}
+	return byteCount
+}
+
+func formatPartKey(source string, partIndex int) string {
+	return fmt.Sprintf("import-%s-%d", source, partIndex)
+}
+
+// getPartKey returns the idempotency key for e, if it has no stored copy. An entry with a fine timestamp has none, like those that an
+// agent has sent. The others have that of source, since equal lines of two sources are two events. Each later part has its own.
+func (e *importedEntry) getPartKey(source string) string {
+	if e.hasFineTimestamp() && e.partIndex == 0 {
+		return ""
+	}
+	return formatPartKey(source, e.partIndex)
+}
+
+// encodeImportPushes is for a result of divideTies. source is from the export's header.
+//
+// The identity of an entry without a stored copy is its content, its key, and its occurrence among the equal entries of its part,
+// which therefore share a push. So it does not depend on other streams and timestamps. The other entries precede those, in
+// pushes of their own. The entries of a tie need one origin in each push, since origins order them.
+func (p *pushEncoder) encodeImportPushes(entries []importedEntry, source string) []client.Request {
+	resent := slices.DeleteFunc(slices.Clone(entries), func(entry importedEntry) bool { return entry.storedIdentity == nil })
+	added := slices.DeleteFunc(slices.Clone(entries), func(entry importedEntry) bool { return entry.storedIdentity != nil })
+	for tie := range splitEntries(resent, hasSameTie) {
+		assignPartIndexes(tie, func(first, other *importedEntry) bool {
+			return first.storedIdentity.Origin == other.storedIdentity.Origin
+		})
+	}
+	return slices.Concat(
+		p.encodeParts(resent, func(*importedEntry) string { return "" }),
+		p.encodeParts(added, func(entry *importedEntry) string { return entry.getPartKey(source) }),
+	)
+}
+
 // importPush is the content of a request under construction.
 type importPush struct {
 	key       string
@@ -56,44 +118,37 @@ type importPush struct {
 	byteCount int
 }
 
-// encodeImportPushes is for a sorted batch that has all rows of its timestamps. source is from the export's header.
-//
-// An entry's identity is its content, its key, and its occurrence among the entries of its stream and timestamp, which therefore
-// share a push. So it does not depend on the other rows, and overlapping exports repeat nothing. An entry with a fine timestamp has no
-// key, like those that an agent has sent. The others have that of source, since equal lines of two sources are two events.
-// If the entries of a stream and timestamp exceed a push, each later part has its own key.
-func (p *pushEncoder) encodeImportPushes(batch []importedEntry, source string) (requests []client.Request) {
-	// pushesByPart holds the pushes of each index of a part. The order of their arrivals is the order of the parts.
-	var pushesByPart [][]*importPush
-	lastPushes := map[string]*importPush{}
-	for _, run := range groupByStream(batch) {
-		labelBytes := len(run[0].stream.labels.String())
-		for partIndex := 0; len(run) > 0; partIndex++ {
-			count, byteCount := measurePart(run)
-			var key string
-			if !run[0].hasFineTimestamp() || partIndex > 0 {
-				key = fmt.Sprintf("import-%s-%d", source, partIndex)
-			}
-			if partIndex == len(pushesByPart) {
-				pushesByPart = append(pushesByPart, nil)
-			}
-			push := lastPushes[key]
-			if push == nil || push.byteCount+labelBytes+byteCount > maxPushBytes {
-				push = &importPush{key: key}
-				lastPushes[key], pushesByPart[partIndex] = push, append(pushesByPart[partIndex], push)
-			}
-			if len(push.entries) == 0 || push.entries[len(push.entries)-1].stream.hash != run[0].stream.hash {
-				push.byteCount += labelBytes
-			}
-			push.entries, push.byteCount = append(push.entries, run[:count]...), push.byteCount+byteCount
-			if count < len(run) && run[count].timestamp != run[0].timestamp {
-				partIndex = -1
-			}
-			run = run[count:]
-		}
+// encodeParts packs the parts of entries into requests, which are in the order of the parts of each tie.
+func (p *pushEncoder) encodeParts(entries []importedEntry, getKey func(*importedEntry) string) (requests []client.Request) {
+	type pushKind struct {
+		key       string
+		partIndex int
 	}
-	for _, push := range slices.Concat(pushesByPart...) {
-		requests = append(requests, client.NewImportRequest(p.encodeBody(push.entries), push.key))
+	var pushes []*importPush
+	lastPushes := map[pushKind]*importPush{}
+	var stream *importedStream
+	var labelBytes int
+	for part := range splitEntries(entries, func(x, y *importedEntry) bool { return hasSameTie(x, y) && x.partIndex == y.partIndex }) {
+		if stream == nil || stream.hash != part[0].stream.hash {
+			stream, labelBytes = part[0].stream, len(part[0].stream.labels.String())
+		}
+		kind, byteCount := pushKind{getKey(&part[0]), part[0].partIndex}, 0
+		for index := range part {
+			byteCount += part[index].measureBytes()
+		}
+		last := lastPushes[kind]
+		if last == nil || last.byteCount+labelBytes+byteCount > maxPushBytes {
+			last = &importPush{key: kind.key}
+			lastPushes[kind], pushes = last, append(pushes, last)
+		}
+		if len(last.entries) == 0 || last.entries[len(last.entries)-1].stream.hash != stream.hash {
+			last.byteCount += labelBytes
+		}
+		last.entries, last.byteCount = append(last.entries, part...), last.byteCount+byteCount
+	}
+	slices.SortStableFunc(pushes, func(x, y *importPush) int { return x.entries[0].partIndex - y.entries[0].partIndex })
+	for _, packed := range pushes {
+		requests = append(requests, client.NewImportRequest(p.encodeBody(packed.entries), packed.key))
 	}
 	return requests
 }
@@ -109,19 +164,4 @@ func groupByStream(entries []importedEntry) (runs [][]importedEntry) {
 		runs[index] = append(runs[index], entry)
 	}
 	return runs
-}
-
-// measurePart returns the size of the longest prefix of run that has one timestamp and fits a push. That is at least one entry.
-func measurePart(run []importedEntry) (count, byteCount int) {
-	for ; count < len(run) && run[count].timestamp == run[0].timestamp; count++ {
-		entryBytes := entryOverheadBytes + len(run[count].line)
-		for _, pair := range run[count].metadata {
-			entryBytes += len(pair.Name) + len(pair.Value)
-		}
-		if count > 0 && byteCount+entryBytes > maxPushBytes {
-			break
-		}
-		byteCount += entryBytes
-	}
-	return count, byteCount
 }

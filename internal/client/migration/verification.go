@@ -2,7 +2,6 @@ package migration
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,22 +12,13 @@ import (
 	"ringlog/internal/status"
 )
 
-// A verification reads at most baseReadCount lines, and readsPerEntry more for each imported one. A query cannot exclude all of the
-// tenant's other lines, which may be far more than the imported ones.
-const baseReadCount, readsPerEntry = 1_000_000, 10
-
-var errTooManyOtherLines = errors.New("the tenant has too many other lines in that range")
-
 // verifier queries the imported entries, and compares them with the input.
 type verifier struct {
-	server    *client.Client
+	reader    rangeReader
 	isStopped bool
-	// skipsComparison leaves only omitAgentEntries.
-	skipsComparison bool
 	// pending holds the entries whose timestamp continues in the next batch.
-	pending               []importedEntry
-	entryCount, readCount int64
-	parser                rowParser
+	pending []importedEntry
+	parser  rowParser
 
 	missingCount, repeatedCount, reorderedCount int
 	// firstDifference names a stream and a timestamp.
@@ -81,7 +71,7 @@ func (v *verifier) getError() error {
 
 // verifyBatch checks batch, which is stored. next is the entry that follows it, or nil.
 func (v *verifier) verifyBatch(ctx context.Context, batch []importedEntry, next *importedEntry) {
-	if v.isStopped || v.skipsComparison {
+	if v.isStopped {
 		return
 	}
 	v.pending = append(v.pending, batch...)
@@ -108,33 +98,6 @@ func (v *verifier) verifyBatch(ctx context.Context, batch []importedEntry, next 
 	v.pending = slices.Delete(v.pending, 0, end)
 }
 
-// omitAgentEntries returns batch without the stored entries that have a whole millisecond in a stream with a fine clock. An agent's
-// push gives those the identity of a fine clock, but an import, whose identities must not depend on other rows, does not.
-func (v *verifier) omitAgentEntries(ctx context.Context, batch []importedEntry) []importedEntry {
-	hasFineClock := map[uint64]bool{}
-	for _, entry := range batch {
-		hasFineClock[entry.stream.hash] = hasFineClock[entry.stream.hash] || entry.hasFineTimestamp()
-	}
-	var candidates []importedEntry
-	for _, entry := range batch {
-		if !entry.hasFineTimestamp() && hasFineClock[entry.stream.hash] {
-			candidates = append(candidates, entry)
-		}
-	}
-	if v.isStopped || len(candidates) == 0 {
-		return batch
-	}
-	ties, err := v.readTies(ctx, candidates)
-	if err != nil {
-		v.isStopped = v.skipsComparison && status.GetCode(err) == status.PermissionDenied
-		return batch // The verification reports a lasting error, and repeated lines.
-	}
-	return slices.DeleteFunc(slices.Clone(batch), func(entry importedEntry) bool {
-		stored := ties[entry.getTieKey()]
-		return stored != nil && slices.Equal(stored.expected, stored.actual)
-	})
-}
-
 // readTies returns the ties of entries, with the stored entries.
 func (v *verifier) readTies(ctx context.Context, entries []importedEntry) (map[tieKey]*tie, error) {
 	ties := map[tieKey]*tie{}
@@ -149,12 +112,24 @@ func (v *verifier) readTies(ctx context.Context, entries []importedEntry) (map[t
 		found := ties[entry.getTieKey()]
 		found.expected = append(found.expected, found.addLevelToHash(entry.hash, entry.level))
 	}
-	timeRange := getTimeRange(entries)
-	return ties, v.readRange(ctx, formatCommonSelector(entries), timeRange.Min, timeRange.Max+1, ties)
+	var fields []byte
+	var metadata model.Labels
+	return ties, v.reader.visitRange(ctx, entries, func(entry client.Entry) (err error) {
+		key, isImported := findTieKey(ties, entry)
+		if !isImported {
+			return nil
+		}
+		if !bytes.Equal(entry.Fields, fields) {
+			fields = entry.Fields
+			metadata, _, err = v.parser.parseFields(fields)
+		}
+		found := ties[key]
+		found.actual = append(found.actual, found.addLevelToHash(hashEntry(entry.Line, metadata), findLevel(metadata)))
+		return err
+	})
 }
 
 func (v *verifier) verifyEntries(ctx context.Context, entries []importedEntry) error {
-	v.entryCount += int64(len(entries))
 	ties, err := v.readTies(ctx, entries)
 	if err != nil {
 		return err
@@ -165,66 +140,6 @@ func (v *verifier) verifyEntries(ctx context.Context, entries []importedEntry) e
 			v.firstDifference = fmt.Sprintf("the stream %.1000s at %s", entry.stream.labels, formatTime(entry.timestamp))
 		}
 		delete(ties, key)
-	}
-	return nil
-}
-
-// formatCommonSelector returns a selector with labels that all entries have.
-func formatCommonSelector(entries []importedEntry) string {
-	labels := slices.Clone(entries[0].stream.labels)
-	for _, entry := range entries {
-		labels = slices.DeleteFunc(labels, func(label model.Label) bool { return label.Value == "" || !slices.Contains(entry.stream.labels, label) })
-	}
-	// A stream's labels may exceed the limit on the length of a query.
-	const maxSelectorBytes = 8 << 10
-	for len(labels) > 1 && len(labels.String()) > maxSelectorBytes {
-		labels = labels[1:]
-	}
-	if len(labels) == 0 {
-		// Every stored stream has a service name.
-		return fmt.Sprintf(`{%s!=""}`, model.ServiceNameLabel)
-	}
-	return labels.String()
-}
-
-// readRange adds the stored entries with start <= timestamp < end to ties.
-func (v *verifier) readRange(ctx context.Context, selector string, start, end int64, ties map[tieKey]*tie) error {
-	previousCount, maxCount := v.readCount, baseReadCount+readsPerEntry*v.entryCount
-	if previousCount > maxCount {
-		return errTooManyOtherLines
-	}
-	err := v.server.VisitEntries(ctx, selector, start, end, func(entries []client.Entry) error {
-		if v.readCount += int64(len(entries)); v.readCount > maxCount {
-			return errTooManyOtherLines
-		}
-		return v.addStoredEntries(entries, ties)
-	})
-	if middle, isSplit := client.SplitRange(start, end, err); isSplit && v.readCount == previousCount {
-		if err := v.readRange(ctx, selector, start, middle, ties); err != nil {
-			return err
-		}
-		return v.readRange(ctx, selector, middle, end, ties)
-	}
-	return err
-}
-
-func (v *verifier) addStoredEntries(entries []client.Entry, ties map[tieKey]*tie) error {
-	var fields []byte
-	var metadata model.Labels
-	for _, entry := range entries {
-		// The server adds a service name to a row without one.
-		found := cmp.Or(ties[tieKey{hashLabels(entry.Labels, ""), entry.Timestamp}], ties[tieKey{hashLabels(entry.Labels, model.ServiceNameLabel), entry.Timestamp}])
-		if found == nil {
-			continue
-		}
-		if !bytes.Equal(entry.Fields, fields) {
-			var err error
-			if metadata, err = v.parser.parseMetadata(entry.Fields); err != nil {
-				return err
-			}
-			fields = entry.Fields
-		}
-		found.actual = append(found.actual, found.addLevelToHash(hashEntry(entry.Line, metadata), findLevel(metadata)))
 	}
 	return nil
 }

@@ -51,6 +51,8 @@ type Request struct {
 	CurrentTime int64
 	// ListsRemovedNames is as in logql.Processor.
 	ListsRemovedNames bool
+	// ListsIdentities gives each entry the parsed labels model.StoredIdentityName and model.StoredMetadataPrefix.
+	ListsIdentities bool
 }
 
 // Result is the answer to a Request.
@@ -94,7 +96,10 @@ func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result
 		request.CurrentTime = request.Cursor.CurrentTime
 	}
 	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery) error {
-		output := materializer{logQuery: running, pipeline: request.Query.WithCurrentTime(request.CurrentTime).Log, listsRemovedNames: request.ListsRemovedNames}
+		output := materializer{
+			logQuery: running, pipeline: request.Query.WithCurrentTime(request.CurrentTime).Log,
+			listsRemovedNames: request.ListsRemovedNames, listsIdentities: request.ListsIdentities,
+		}
 		err := running.findEntries(ctx, &request, func(page []*candidate) error { return output.addPage(ctx, page) })
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 )
 
@@ -16,8 +17,8 @@ type materializer struct {
 	*logQuery
 	pipeline *logql.Pipeline
 	entries  []logql.Entry
-	// listsRemovedNames is that of the Request.
-	listsRemovedNames bool
+	// listsRemovedNames and listsIdentities are those of the Request.
+	listsRemovedNames, listsIdentities bool
 	// The size of the result is the greater of two estimates: with the stored keys and metadata, and with the decoded labels.
 	storedBytes, decodedBytes int64
 }
@@ -62,9 +63,21 @@ func (m *materializer) addEntry(processor *logql.Processor, found *candidate) er
 	if err := processor.Err(); err != nil {
 		return err
 	}
+	if m.listsIdentities {
+		entry.Parsed = append(listIdentityLabels(found.getEntry()), entry.Parsed...)
+	}
 	m.entries = append(m.entries, entry)
 	m.storedBytes += sumSizes(found) + int64(len(entry.Line)-len(found.Entry.Line))
 	m.decodedBytes += int64(entry.EstimateBytes())
 	m.retainedBytes = max(m.storedBytes, m.decodedBytes)
 	return nil
+}
+
+// listIdentityLabels returns the labels of Request.ListsIdentities. They are sorted, and precede all valid names.
+func listIdentityLabels(entry *model.Entry) model.Labels {
+	labels := model.Labels{{Name: model.StoredIdentityName, Value: model.StoredIdentity{Origin: entry.Origin, Occurrence: entry.Occurrence}.String()}}
+	for name, value := range entry.Metadata.All() {
+		labels = append(labels, model.Label{Name: model.StoredMetadataPrefix + string(name), Value: string(value)})
+	}
+	return labels
 }

@@ -110,7 +110,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	if batch.UntimedHash != 0 && j.firstArrival == 0 && d.config.ResolveArrival != nil {
 		return encodedPush{}, newUnavailableError(unresolvedArrivalError{batch.UntimedHash})
 	}
-	if err := d.exemptFromExpiries(j.state.id, batch.Runs, checkpoint); err != nil {
+	if err := d.exemptFromExpiries(j.state.id, &batch, checkpoint); err != nil {
 		return encodedPush{}, err
 	}
 	// The deletion of a previous owner's entries may be among those expiries, so this check follows their read.
@@ -150,20 +150,24 @@ func (d *Distributor) checkDecodeTime(tenant string, slot *sched.Slot) error {
 	return nil
 }
 
-// exemptFromExpiries keeps the expiries under an earlier retention from hiding runs. It must follow the read of the push's limits,
+// exemptFromExpiries keeps the expiries under an earlier retention from hiding batch. It must follow the read of the push's limits,
 // so that it has the deletions that were committed with their retention.
-func (d *Distributor) exemptFromExpiries(tenant string, runs []model.Run, checkpoint func() error) error {
+func (d *Distributor) exemptFromExpiries(tenant string, batch *push.Batch, checkpoint func() error) error {
 	if d.config.GetExpiryDeletions == nil {
 		return nil
 	}
-	deletions := d.config.GetExpiryDeletions(tenant)
+	runs, deletions := batch.Runs, d.config.GetExpiryDeletions(tenant)
 	timeRange := deletions.GetTimeRange()
 	if len(deletions) == 0 || !slices.ContainsFunc(runs, func(run model.Run) bool { return timeRange.Contains(run.Entries[0].Timestamp) }) {
 		return nil
 	}
 	exclusions, err := logql.CompileDeletions(deletions)
 	for index := 0; index < len(runs) && err == nil; index++ {
-		exclusions.ExemptEntries(runs[index])
+		if batch.HasStoredIdentities {
+			exclusions.ExemptResentEntries(runs[index])
+		} else {
+			exclusions.ExemptEntries(runs[index])
+		}
 		err = checkpoint()
 	}
 	return err

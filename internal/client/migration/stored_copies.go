@@ -1,0 +1,193 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"ringlog/internal/client"
+	"ringlog/internal/model"
+	"ringlog/internal/push"
+	"ringlog/internal/status"
+)
+
+// maxRecognizedPartCount is the number of parts of a tie whose origins a copyFinder attributes to the export's source.
+const maxRecognizedPartCount = 4096
+
+// copyFinder finds the rows that the tenant already has. Their copies may have other identities than encodeImportPushes would give:
+// after an agent's push, or after the import of an export with another filter.
+//
+// Such a row is never omitted, since a query also shows the entries of a failed push that only one replica holds. It is resent with
+// the identity of its copy, so the acknowledgment proves that a write quorum has it.
+type copyFinder struct {
+	reader rangeReader
+	// acceptsDifferences pushes a batch even if its verification must fail.
+	acceptsDifferences bool
+	isReadDenied       bool
+	parser             rowParser
+	// sourceOrigins holds the origins of the parts of source.
+	source        string
+	sourceOrigins map[uint64]bool
+}
+
+// storedCopy is a stored entry with the tieKey of a row.
+type storedCopy struct {
+	contentKey
+	identity model.StoredIdentity
+	// pushedMetadata is that of a resend: the stored pairs, the level and the identity.
+	pushedMetadata model.Labels
+}
+
+// newStoredCopy takes the results of rowParser.parseFields. A node of an earlier release returns no identity, and refuses the push.
+func newStoredCopy(line string, metadata, parsed model.Labels) (_ *storedCopy, hasIdentity bool) {
+	level, identityText := findLevel(metadata), parsed.Get(model.StoredIdentityName)
+	pushed := model.Labels{{Name: model.StoredIdentityName, Value: identityText}, {Name: model.DetectedLevelLabel, Value: level.String()}}
+	for _, pair := range parsed {
+		if name, isStored := strings.CutPrefix(pair.Name, model.StoredMetadataPrefix); isStored {
+			pushed = append(pushed, model.Label{Name: name, Value: pair.Value})
+		}
+	}
+	identity, hasIdentity := model.ParseStoredIdentity(identityText)
+	return &storedCopy{contentKey{hashEntry(line, metadata), hashPairs(metadata), level}, identity, pushed}, hasIdentity
+}
+
+// contentKey distinguishes the entries of a tie. level is noLevel for all of them if a row has none.
+type contentKey struct {
+	hash, pairsHash uint64
+	level           model.Level
+}
+
+// assignStoredIdentities sets storedIdentity in the entries that the tenant has. entries is a result of divideTies.
+func (f *copyFinder) assignStoredIdentities(ctx context.Context, entries []importedEntry, source string) error {
+	if f.isReadDenied {
+		return nil
+	}
+	copies, err := f.readCopies(ctx, entries)
+	switch {
+	case err == nil:
+	case status.GetCode(err) == status.PermissionDenied:
+		f.isReadDenied = true
+		return nil
+	case client.IsRetryable(err) || ctx.Err() != nil:
+		return fmt.Errorf("query for the lines that the tenant already has: %w", err)
+	case f.acceptsDifferences:
+		return nil
+	default:
+		return fmt.Errorf("query for the lines that the tenant already has: %w; --no-verify imports without that query, and may repeat them", err)
+	}
+	hasFineClock := map[uint64]bool{}
+	for _, entry := range entries {
+		hasFineClock[entry.stream.hash] = hasFineClock[entry.stream.hash] || entry.hasFineTimestamp()
+	}
+	for rows := range splitEntries(entries, hasSameTie) {
+		stored := copies[rows[0].getTieKey()]
+		if len(stored) == 0 {
+			continue
+		}
+		if err := f.matchTie(rows, stored, source, hasFineClock[rows[0].stream.hash]); err != nil && !f.acceptsDifferences {
+			return fmt.Errorf("the tenant has some of the lines of the stream %.1000s at %s, and %w; import into another tenant, or accept that with --no-verify",
+				rows[0].stream.labels, formatTime(rows[0].timestamp), err)
+		}
+	}
+	return nil
+}
+
+// readCopies returns the stored entries of the ties of entries, in their order.
+func (f *copyFinder) readCopies(ctx context.Context, entries []importedEntry) (map[tieKey][]*storedCopy, error) {
+	copies := map[tieKey][]*storedCopy{}
+	for _, entry := range entries {
+		copies[entry.getTieKey()] = nil
+	}
+	return copies, f.reader.visitRange(ctx, entries, func(entry client.Entry) error {
+		key, isImported := findTieKey(copies, entry)
+		if !isImported {
+			return nil
+		}
+		metadata, parsed, err := f.parser.parseFields(entry.Fields)
+		if found, hasIdentity := newStoredCopy(entry.Line, metadata, parsed); hasIdentity {
+			copies[key] = append(copies[key], found)
+		}
+		return err
+	})
+}
+
+var (
+	errReorderedTie = errors.New("the others would be stored after those, which is not the order of the input")
+	errRepeatedTie  = errors.New("would store those again, since it has fewer equal lines than the input")
+)
+
+// matchTie sets storedIdentity in rows, which have one tieKey. It returns an error if their push cannot reproduce the input.
+//
+// Equal rows get the identities of their copies only if each has one. Otherwise the identity of a copy could be the default one of
+// another row, which would be lost.
+func (f *copyFinder) matchTie(rows []importedEntry, stored []*storedCopy, source string, hasFineClock bool) (err error) {
+	ignoresLevels := slices.ContainsFunc(rows, func(row importedEntry) bool { return row.level == noLevel })
+	maskLevel := func(key contentKey) contentKey {
+		if ignoresLevels {
+			key.level = noLevel
+		}
+		return key
+	}
+	// Equal lines of a coarse clock can be two events, unless they have one source. The origins up to LevelCount are those of a fine clock.
+	isSameEvent := func(*storedCopy) bool { return true }
+	isEqualTie := slices.EqualFunc(rows, stored, func(row importedEntry, found *storedCopy) bool {
+		return maskLevel(row.getContentKey()) == maskLevel(found.contentKey)
+	})
+	if !rows[0].hasFineTimestamp() && (!hasFineClock || !isEqualTie) {
+		isSameEvent = func(found *storedCopy) bool {
+			return f.getSourceOrigins(source)[found.identity.Origin] || found.identity.Origin <= uint64(model.LevelCount)
+		}
+	}
+
+	type group struct {
+		rowCount, visitedCount, equalCount int
+		copies                             []*storedCopy
+	}
+	groups := map[contentKey]*group{}
+	for _, row := range rows {
+		key := maskLevel(row.getContentKey())
+		if groups[key] == nil {
+			groups[key] = new(group)
+		}
+		groups[key].rowCount++
+	}
+	for _, found := range stored {
+		if equal := groups[maskLevel(found.contentKey)]; equal != nil {
+			if equal.equalCount++; isSameEvent(found) {
+				equal.copies = append(equal.copies, found)
+			}
+		}
+	}
+
+	followsNewRow := false
+	for rowIndex := range rows {
+		row := &rows[rowIndex]
+		equal := groups[maskLevel(row.getContentKey())]
+		index := equal.visitedCount
+		equal.visitedCount++
+		if index >= equal.equalCount {
+			followsNewRow = true
+		} else if followsNewRow {
+			err = errReorderedTie
+		}
+		switch {
+		case len(equal.copies) >= equal.rowCount:
+			row.setStoredCopy(equal.copies[index])
+		case index < len(equal.copies) && equal.copies[index].identity.Origin != push.HashIdempotencyKey(row.getPartKey(source)):
+			err = errRepeatedTie
+		}
+	}
+	return err
+}
+
+func (f *copyFinder) getSourceOrigins(source string) map[uint64]bool {
+	if f.sourceOrigins == nil || f.source != source {
+		f.source, f.sourceOrigins = source, map[uint64]bool{}
+		for index := range maxRecognizedPartCount {
+			f.sourceOrigins[push.HashIdempotencyKey(formatPartKey(source, index))] = true
+		}
+	}
+	return f.sourceOrigins
+}

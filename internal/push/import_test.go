@@ -1,0 +1,43 @@
+package push
+
+import (
+	"testing"
+
+	"ringlog/internal/model"
+	"ringlog/internal/status"
+)
+
+func newImportRequest(entries ...inputEntry) *Request {
+	request := newProtobufRequest(newAppStream(entries...))
+	request.Format, request.Encoding = LokiImport, Snappy
+	return request
+}
+
+func TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie(t *testing.T) {
+	first := inputEntry{testTime + 1, "started", pairs{model.DetectedLevelLabel: "info"}}
+	second := inputEntry{testTime + 1, "declined", pairs{model.DetectedLevelLabel: "error"}}
+	alone, tied := mustDecode(t, newImportRequest(second))[0], mustDecode(t, newImportRequest(first, second))[1]
+	alone.Position = tied.Position
+	checkEqual(t, alone, tied)
+}
+
+func TestImportKeepsValidStoredIdentitiesAndRefusesOthers(t *testing.T) {
+	newRequest := func(identities ...string) *Request {
+		var entries []inputEntry
+		for _, identity := range identities {
+			entries = append(entries, inputEntry{testTime, "line", pairs{model.StoredIdentityName: identity}})
+		}
+		return newImportRequest(entries...)
+	}
+	var actual []model.StoredIdentity
+	for _, entry := range mustDecode(t, newRequest("ab-4000001", "ab-0")) {
+		checkEqual(t, 0, len(entry.Metadata))
+		actual = append(actual, model.StoredIdentity{Origin: entry.Origin, Occurrence: entry.Occurrence})
+	}
+	checkEqual(t, []model.StoredIdentity{{Origin: 0xab, Occurrence: 0x4000001}, {Origin: 0xab}}, actual)
+	for _, identities := range [][]string{{"ab"}, {"ab-100000000"}, {"ab-0", ""}, {"", "ab-0"}, {"ab-0", "ab-1", "ab-0"}, {"ab-0", "aa-1"}} {
+		if _, _, err := decodeEntries(newRequest(identities...)); err == nil || status.GetCode(err) != status.InvalidArgument {
+			t.Errorf("the identities %q give the error %v; expected status 400", identities, err)
+		}
+	}
+}
