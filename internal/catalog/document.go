@@ -16,7 +16,7 @@ var (
 	manifestFormat = envelope.Format{Magic: "RLC", Version: 2}
 	// pageFormat wraps the CBOR value of a page, and then its stored Rollup if it has one.
 	pageFormat = envelope.Format{Magic: "RLC", Version: 3}
-	// rootFormat wraps a root without RemovalEnd and OmissionCount, and rootFormat5 any other.
+	// rootFormat wraps a root without Removals, and rootFormat5 any other.
 	rootFormat5 = envelope.Format{Magic: "RLC", Version: 5}
 	rootFormat  = envelope.Format{Magic: "RLC", Version: 4}
 	rootFormat3 = envelope.Format{Magic: "RLC", Version: 3}
@@ -50,23 +50,23 @@ type rootVersion3 struct {
 }
 
 type rootVersion5 struct {
-	_                       struct{} `cbor:",toarray"`
-	Root                    root
-	RemovalEnd, RemovalTime int64
-	OmissionCount           uint64
+	_        struct{} `cbor:",toarray"`
+	Root     root
+	Removals RemovalRecord
 }
 
 func encodeRoot(value root, version uint64) ([]byte, error) {
-	if value.RemovalEnd == 0 && value.OmissionCount == 0 {
+	if value.Removals == nil {
 		return document.NewCBORCodec[root](rootFormat).Encode(value, version)
 	}
-	stored := rootVersion5{Root: value, RemovalEnd: value.RemovalEnd, RemovalTime: value.RemovalTime, OmissionCount: value.OmissionCount}
-	return document.NewCBORCodec[rootVersion5](rootFormat5).Encode(stored, version)
+	return document.NewCBORCodec[rootVersion5](rootFormat5).Encode(rootVersion5{Root: value, Removals: *value.Removals}, version)
 }
 
 func decodeRoot(data []byte) (root, uint64, error) {
 	if stored, version, err := document.NewCBORCodec[rootVersion5](rootFormat5).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
-		stored.Root.RemovalEnd, stored.Root.RemovalTime, stored.Root.OmissionCount = stored.RemovalEnd, stored.RemovalTime, stored.OmissionCount
+		if err == nil {
+			stored.Root.Removals = &stored.Removals
+		}
 		return stored.Root, version, err
 	}
 	value, version, err := decodeEarlierRoot(data)

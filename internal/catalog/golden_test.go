@@ -93,8 +93,12 @@ func TestRootFormats(t *testing.T) {
 	expected.Expiries = []model.Expiry{{
 		Deletion: model.Deletion{Query: "{}", TimeRange: model.TimeRange{Min: -1, Max: 70}, ExemptSelectors: []string{`{a="b"}`}, ArrivalEnd: 90}, SettingsVersion: 3,
 	}}
-	for name, removalEnd := range map[string]int64{"v4.root": 0, "v5.root": 71} {
-		expected.RemovalEnd, expected.RemovalTime, expected.OmissionCount = removalEnd, 2*removalEnd, uint64(3*removalEnd)
+	removals := RemovalRecord{
+		PurgedRange: model.TimeRange{Min: 1, Max: 2}, PurgeTime: 3, UnknownExpiryRange: model.TimeRange{Min: 4, Max: 5},
+		Deletions: model.Deletions{{Query: "{}", TimeRange: model.TimeRange{Min: 6, Max: 7}}}, OmissionCount: 8,
+	}
+	for name, removals := range map[string]*RemovalRecord{"v4.root": nil, "v5.root": &removals} {
+		expected.Removals = removals
 		goldentest.RequireCodec(t, name, expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 			func(data []byte) (root, error) {
 				value, _, err := rootCodec.Decode(data)

@@ -32,12 +32,8 @@ type root struct {
 	Ingestion       IngestionCounter
 	// Expiries is least recent first.
 	Expiries []model.Expiry
-	// RemovalEnd, unless it is 0, exceeds the timestamp of each entry that a commit has expired or purged. Only format 5 has it.
-	RemovalEnd int64 `cbor:"-"`
-	// RemovalTime, in Unix microseconds, follows each of those commits.
-	RemovalTime int64 `cbor:"-"`
-	// OmissionCount is the result of GetOmissionCount. Only format 5 has it.
-	OmissionCount uint64 `cbor:"-"`
+	// Removals is immutable. Only format 5 has it.
+	Removals *RemovalRecord `cbor:"-"`
 }
 
 // emptyRootVersion is the version that Begin creates. Its content is always the same, so it needs no mark.
@@ -56,6 +52,9 @@ func (r *root) estimateMemory() int {
 	const idRangeBytes = 32
 	const expiryBytes = 128
 	size := r.Tree.estimateMemory() + len(r.Expiries)*expiryBytes
+	if r.Removals != nil {
+		size += (1 + len(r.Removals.Deletions)) * expiryBytes
+	}
 	for _, source := range r.Sources {
 		size += (1 + len(source.IDs)) * idRangeBytes
 	}

@@ -112,8 +112,12 @@ func (s *Store) AcceptOutdatedRoot(ctx context.Context, tenant string, lacksDocu
 	}
 	version, accepted := rootDocument.GetReplacementVersion(state, now), state.Document.Value
 	// The lost versions may have counted ingestion, and recorded expiries.
-	accepted.Ingestion, accepted.OmissionCount = IngestionCounter{ResetVersion: version}, 0
+	accepted.Ingestion = IngestionCounter{ResetVersion: version}
 	accepted.Expiries = []model.Expiry{model.NewUnknownExpiry(getUnknownEnd(now))}
+	if outdated := accepted.Removals; outdated != nil {
+		accepted.Removals = new(accepted.deriveRemovalRecord(now))
+		accepted.Removals.Deletions = outdated.Deletions
+	}
 	return true, rootDocument.ReplaceValue(ctx, state, version, accepted)
 }
 

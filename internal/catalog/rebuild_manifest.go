@@ -77,6 +77,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	hasDeferral := len(deferred) > 0 || state.IsMarkerCorrupt
 	if base == nil {
 		rebuilt.Expiries = []model.Expiry{model.NewUnknownExpiry(getUnknownEnd(s.environment.Now()))}
+		rebuilt.Removals = s.editRemovalRecord(&rebuilt, func(*RemovalRecord) {})
 		err = r.replaceRoot(ctx, state, r.epoch, rebuilt, hasDeferral)
 	} else {
 		err = r.commitWithRetry(ctx, rebuilt, objects, live, hasDeferral)
@@ -192,6 +193,10 @@ func (r *manifestRebuild) editTree(ctx context.Context, base root, added, remove
 // manifest that listed live. Only those changes cost requests, so an attempt is about as short as a commit.
 func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, objects []Object, live map[ObjectID]Object, hasDeferral bool) error {
 	const maxCommitAttempts = 40
+	isStored := map[ObjectID]bool{}
+	for index := range objects {
+		isStored[objects[index].ID] = true
+	}
 	for attempt := 1; ; attempt++ {
 		manifest, err := r.store.ReadManifest(ctx, r.tenant)
 		if IsDamage(err) {
@@ -207,10 +212,12 @@ func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, obj
 		if err != nil {
 			return err
 		}
-		var added, removed []Object
+		var added, removed, missing []Object
 		for _, id := range slices.SortedFunc(maps.Keys(current), compareObjectIDs) {
 			if _, wasLive := live[id]; !wasLive {
 				added = append(added, r.store.resetObject(current[id]))
+			} else if !isStored[id] {
+				missing = append(missing, current[id])
 			}
 		}
 		for _, object := range objects {
@@ -220,7 +227,8 @@ func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, obj
 		}
 		next := rebuilt
 		replaced := &manifest.snapshot.Value
-		next.Expiries, next.RemovalEnd, next.RemovalTime = replaced.Expiries, replaced.RemovalEnd, replaced.RemovalTime
+		next.Expiries = replaced.Expiries
+		next.Removals = r.store.editRemovalRecord(replaced, func(record *RemovalRecord) { record.addLostObjects(missing) })
 		if next.Tree, err = r.editTree(ctx, rebuilt, added, removed); err != nil {
 			return err
 		}

@@ -127,8 +127,10 @@ type Change struct {
 	DuplicateCount int64
 	// MeasureCredit is called in each attempt. It may be nil if the change replaces objects and omits only duplicates.
 	MeasureCredit CreditFunc
-	// RemovedRange, if not nil, has the timestamps of the entries that the change expires or purges. It requires RemovalEndFeature.
-	RemovedRange *model.TimeRange
+	// PurgedRange, if not nil, has the timestamps of the entries that the change purges.
+	PurgedRange *model.TimeRange
+	// IsDataLoss is set if the change gives up the entries of Remove.
+	IsDataLoss bool
 	// Expired selects what had passed its retention at a confirmed time, if the change removes such entries.
 	Expired model.Deletions
 	// Sources names the records and the level-0 objects whose entries Add covers, with one element for each partition.
@@ -261,9 +263,12 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 		return nil, nil, err
 	}
 	next.Ingestion.RawBytes += ingestedBytes
-	next.raiseRemovalEnd(change, m.store.environment.Now())
-	if hasOmission {
-		next.countOmission(m.store.isFeatureActive)
+	if hasOmission || next.Removals != nil || next.mayHaveRemovals() {
+		next.Removals = m.store.editRemovalRecord(&m.snapshot.Value, func(record *RemovalRecord) {
+			if record.addChange(change, m.store.environment.Now()); hasOmission {
+				record.OmissionCount++
+			}
+		})
 	}
 	return &next, editor.replacedPages, nil
 }

@@ -35,9 +35,9 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		ListNotices: s.listNotices, ReportNotices: s.collectNoticeReports, GetCachedRetention: s.tenants.GetCachedRetention,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
 		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention,
-		ReadIrrevocableDeletions: s.readIrrevocableDeletions, Versions: s.versions,
-		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
-		IsOwner:       s.isJobOwner, Cluster: s, Replicas: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
+		ReadIrrevocableDeletions: s.readIrrevocableDeletions,
+		DeletionDelay:            max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
+		IsOwner:                  s.isJobOwner, Cluster: s, Replicas: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
 }
 

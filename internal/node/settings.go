@@ -56,8 +56,7 @@ func (n *node) recordSettings(ctx context.Context, s *services) error {
 			if err != nil {
 				return false
 			}
-			_, removed, _ := manifest.ListRemovals()
-			return !removed.IsEmpty()
+			return !manifest.GetRemovalRecord().PurgedRange.IsEmpty()
 		},
 	}
 	err := n.retryStartStep(ctx, "record the retentions", func(ctx context.Context) error { return s.tenants.Start(ctx, n.access.Mode) })

@@ -52,6 +52,9 @@ type DeleteRequest struct {
 	RulesVersion uint64 `json:"rules_version,omitzero"`
 	// EarlierRetention is the longest retention that was shortened while the request existed, or 0.
 	EarlierRetention Duration `json:"earlier_retention,omitzero"`
+	// Replaced, if not nil, has the irrevocable requests that this deletion of a tenant has replaced. Only the usage reads it. It is
+	// removed when the request is processed, since a query may name a person.
+	Replaced *[]DeleteRequest `json:"replaced,omitzero"`
 }
 
 func newDeleteRequest(deletion model.Deletion, now time.Time, cancelPeriod time.Duration) DeleteRequest {

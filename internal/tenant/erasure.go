@@ -98,7 +98,7 @@ func (r *Registry) FinishErasure(ctx context.Context, finished Erasure) error {
 	return r.update(ctx, func(t *transaction) error {
 		t.root.Value.ErasedVersion = max(t.root.Value.ErasedVersion, finished.Version)
 		t.editRequests(func(request DeleteRequest) bool { return request.isRunning() && isFinished[request.ID] },
-			func(request *DeleteRequest) { request.IsProcessed = true })
+			func(request *DeleteRequest) { request.IsProcessed, request.Replaced = true, nil })
 		return nil
 	})
 }

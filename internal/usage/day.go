@@ -21,13 +21,13 @@ const (
 
 var (
 	dayFormat = envelope.Format{Magic: "RUD", Version: 1}
-	// dayFormat2 is that of a document with an account that requires it.
+	// dayFormat2 is that of a document with HasOmissionCounts, or with an account that requires it.
 	dayFormat2 = envelope.Format{Magic: "RUD", Version: 2}
 )
 
 func encodeDay(record dayRecord, version uint64) ([]byte, error) {
 	format := dayFormat
-	if slices.ContainsFunc(record.Accounts, func(a account) bool { return a.requiresDayFormat2() }) {
+	if record.HasOmissionCounts || slices.ContainsFunc(record.Accounts, func(a account) bool { return a.requiresDayFormat2() }) {
 		format = dayFormat2
 	}
 	return document.NewCBORCodec[dayRecord](format).Encode(record, version)
@@ -55,50 +55,44 @@ type account struct {
 	// IsStale is set if the latest sample could not measure all bytes of the tenant.
 	IsStale bool `cbor:"5,keyasint,omitempty"`
 	// HasOmission is set if the day may lack ingested bytes that no later sample counts.
-	HasOmission bool `cbor:"6,keyasint,omitempty"`
-	// MissingBytes is the size of the counted entries that rebuilds have dropped. A later rebuild may list them again.
-	MissingBytes int64 `cbor:"7,keyasint,omitempty"`
+	HasOmission bool         `cbor:"6,keyasint,omitempty"`
+	Dropped     droppedBytes `cbor:"7,keyasint,omitzero"`
 }
 
 func (a *account) requiresDayFormat2() bool {
-	return a.Latest.Retained.Day != 0 || a.Latest.OmissionCount != 0 || a.Latest.ListedBytes != 0 || a.HasOmission || a.MissingBytes != 0
+	return a.Latest.Retained.Day != 0 || a.Latest.OmissionCount != 0 || a.HasOmission || a.Dropped != droppedBytes{}
 }
 
 func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a.StartBytes) }
 
 func (s *Service) applyMeasurement(a *account, measurement Measurement) {
-	a.IsStale = measurement.UndecidedBytes > 0
-	if measurement.ResetVersion != a.Latest.ResetVersion {
-		s.applyRebuild(a, measurement)
-	} else if measurement.OmissionCount > a.Latest.OmissionCount {
-		a.HasOmission = true
+	// Format 1 has no record of what a rebuild has dropped.
+	if a.Latest.ResetVersion != 0 && a.Dropped.Day == 0 {
+		a.Dropped = droppedBytes{Day: measurement.Recent.Day, RecentBytes: unknownBytes, RetainedBytes: unknownBytes}
 	}
-	a.Latest = measurement
+	hasOmission := measurement.OmissionCount > a.Latest.OmissionCount
+	if measurement.ResetVersion != a.Latest.ResetVersion {
+		isRecentIntact := s.config.getFirstIntactDay(a.Tenant) < measurement.Recent.Day
+		newBytes := a.Dropped.applyRebuild(a.Latest, measurement, isRecentIntact)
+		// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
+		a.StartBytes, hasOmission = measurement.TotalBytes+measurement.UndecidedBytes-a.getIngestedBytes()-newBytes, true
+	}
+	a.Latest, a.IsStale = measurement, measurement.UndecidedBytes > 0
+	if s.config.allowsDayFormat2() {
+		a.HasOmission = a.HasOmission || hasOmission
+	} else {
+		a.IsStale, a.Dropped = a.IsStale || hasOmission, droppedBytes{}
+	}
 }
 
-// applyRebuild sets a.StartBytes for the restarted counter of measurement. It counts a lower bound of the bytes since a.Latest.
-func (s *Service) applyRebuild(a *account, measurement Measurement) {
-	growth := measurement.Recent.computeGrowth(a.Latest.Recent)
-	// A rebuild lists removed entries again, and their growth cannot be told from that of new ones.
-	if growth > 0 && s.config.getFirstIntactDay(a.Tenant) >= measurement.Recent.Day {
-		growth = 0
+// mayHaveUncountedOmission reports whether a commit before cluster version 2 may have omitted entries of tenant. Only a commit that
+// follows or performs a removal or a rebuild omits any.
+func (s *Service) mayHaveUncountedOmission(ctx context.Context, tenant string) bool {
+	if s.config.HasIrrevocableDeletions != nil && s.config.HasIrrevocableDeletions(tenant) {
+		return true
 	}
-	newBytes := growth
-	// An earlier start, as after a longer retention, would add entries that a.Latest has not measured.
-	if previous := a.Latest.Retained; previous.Day != 0 && previous.Day <= measurement.Retained.Day {
-		growth = measurement.Retained.computeGrowth(previous)
-	} else if s.config.allowsDayFormat2() {
-		// Recent misses a dropped object of earlier days, which a later rebuild may list within Retained.
-		growth = min(growth, measurement.ListedBytes-a.Latest.ListedBytes)
-	}
-	newBytes = max(0, max(newBytes, growth)-a.MissingBytes)
-	if s.config.allowsDayFormat2() {
-		a.HasOmission, a.MissingBytes = true, a.MissingBytes+newBytes-growth
-	} else {
-		a.IsStale = true
-	}
-	// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
-	a.StartBytes = measurement.TotalBytes + measurement.UndecidedBytes - a.getIngestedBytes() - newBytes
+	manifest, err := s.config.Store.ReadManifest(ctx, tenant)
+	return err != nil || manifest.GetIngestionCounter().ResetVersion != 0 || !manifest.GetRemovalRecord().UnknownExpiryRange.IsEmpty()
 }
 
 // applyCounters takes the sums of all processes. Those only grow, unless an object is lost.
@@ -111,20 +105,22 @@ type dayRecord struct {
 	IsFinal bool `cbor:"1,keyasint"`
 	// Accounts is sorted by tenant.
 	Accounts []account `cbor:"2,keyasint"`
+	// HasOmissionCounts is set if the manifests count every omission that a later sample of this day or the next one can find.
+	HasOmissionCounts bool `cbor:"3,keyasint,omitempty"`
 }
 
 // newSuccessor returns the state of the next day before its first sample. If r has a total below its starting one, an earlier
 // day has counted duplicates, and the next day is credited with them.
 func (r dayRecord) newSuccessor() (successor dayRecord) {
+	successor.HasOmissionCounts = r.HasOmissionCounts
 	for _, previous := range r.Accounts {
 		latest := previous.Latest
-		if latest == (Measurement{Recent: RecentBytes{Day: latest.Recent.Day}, Retained: RecentBytes{Day: latest.Retained.Day}}) && previous.StartBytes == 0 &&
-			previous.MissingBytes == 0 {
+		if latest == (Measurement{Recent: RecentBytes{Day: latest.Recent.Day}, Retained: RecentBytes{Day: latest.Retained.Day}}) && previous.StartBytes == 0 {
 			continue
 		}
 		successor.Accounts = append(successor.Accounts, account{
 			Tenant: previous.Tenant, Latest: previous.Latest, StartBytes: previous.StartBytes + previous.getIngestedBytes(),
-			MissingBytes: previous.MissingBytes,
+			Dropped: previous.Dropped,
 		})
 	}
 	return successor

@@ -35,15 +35,12 @@ type Measurement struct {
 	Recent RecentBytes `cbor:"5,keyasint,omitempty"`
 	// Retained is like Recent, but starts after all that retentions and deletions select. It is zero unless that is earlier.
 	Retained RecentBytes `cbor:"6,keyasint,omitzero" since:"2"`
-	// OmissionCount is the result of catalog.Manifest.GetOmissionCount.
+	// OmissionCount is that of catalog.RemovalRecord.
 	OmissionCount uint64 `cbor:"7,keyasint,omitempty" since:"2"`
-	// ListedBytes is like Recent, but covers all timestamps. It is zero before retainedBytesFeature.
-	ListedBytes int64 `cbor:"8,keyasint,omitempty" since:"2"`
 }
 
-// addStoredBytes adds to Recent, Retained and ListedBytes.
+// addStoredBytes adds to Recent and Retained.
 func (m *Measurement) addStoredBytes(timeRange model.TimeRange, rawBytes int64) {
-	m.ListedBytes += rawBytes
 	m.Recent.addBytes(timeRange, rawBytes)
 	if m.Retained.Day != 0 {
 		m.Retained.addBytes(timeRange, rawBytes)
@@ -118,7 +115,7 @@ func (m meter) measureTenant(ctx context.Context, includesPacks bool) (measureme
 // no entry, so each duplicate is in an unchecked one. It adds the packs among level0, which was listed before manifest was read.
 func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, level0 []quorum.ListedObject) (Measurement, error) {
 	counter := manifest.GetIngestionCounter()
-	measurement := Measurement{TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion, OmissionCount: manifest.GetOmissionCount()}
+	measurement := Measurement{TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion, OmissionCount: manifest.GetRemovalRecord().OmissionCount}
 	measurement.Recent.Day = merge.GetDay(m.Now().UnixNano())
 	if day := m.getFirstIntactDay(m.tenant) + 1; day < measurement.Recent.Day && m.allowsDayFormat2() {
 		measurement.Retained.Day = day
@@ -151,9 +148,6 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 		if err := search.subtractGroupDuplicates(ctx, manifest, group); err != nil {
 			return Measurement{}, err
 		}
-	}
-	if !m.allowsDayFormat2() {
-		measurement.ListedBytes = 0
 	}
 	return measurement, nil
 }

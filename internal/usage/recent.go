@@ -6,7 +6,7 @@ import (
 	"ringlog/internal/version"
 )
 
-// retainedBytesFeature is format 2 of a day's document, with the fields that account.requiresDayFormat2 names.
+// retainedBytesFeature is format 2 of a day's document.
 var retainedBytesFeature = version.Feature{Name: "the size of the retained lines in the usage", Version: 2}
 
 func (c *Config) allowsDayFormat2() bool {
@@ -54,4 +54,53 @@ func (r *RecentBytes) sumBytesSince(firstDay int64) int64 {
 func (r *RecentBytes) computeGrowth(previous RecentBytes) int64 {
 	firstDay := max(r.Day, previous.Day) - 1
 	return r.sumBytesSince(firstDay) - previous.sumBytesSince(firstDay)
+}
+
+// unknownBytes exceeds the size of any tenant, and overflows no sum.
+const unknownBytes = 1 << 60
+
+// droppedBytes bounds the counted entries that rebuilds have dropped because their objects were missing. A later rebuild lists them
+// again if the objects have returned.
+type droppedBytes struct {
+	// Day is not before that of the latest rebuild.
+	Day int64 `cbor:"1,keyasint,omitempty"`
+	// RecentBytes and RetainedBytes are the parts of a later growth of Measurement.Recent and Measurement.Retained that must not count.
+	RecentBytes   int64 `cbor:"2,keyasint,omitempty"`
+	RetainedBytes int64 `cbor:"3,keyasint,omitempty"`
+	// RetainedDay is the least Day of a Measurement.Retained to which RetainedBytes applies.
+	RetainedDay int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// applyRebuild returns a lower bound of the bytes that were ingested between previous and current, which have different counters. A
+// rebuild lists removed entries again, so current.Recent is usable only with isRecentIntact.
+func (d *droppedBytes) applyRebuild(previous, current Measurement, isRecentIntact bool) (newBytes int64) {
+	// A dropped entry is at most model.FutureTimestampBound, one day, ahead of its rebuild. A RecentBytes starts a day before its Day.
+	const maxDayDistance = 2
+	if current.Recent.Day > d.Day+maxDayDistance {
+		d.RecentBytes = 0
+	}
+	// An earlier start, as after a longer retention, adds entries that previous or an earlier rebuild has not measured.
+	isRetainedComparable := previous.Retained.Day != 0 && previous.Retained.Day <= current.Retained.Day
+	if current.Retained.Day > d.Day+maxDayDistance {
+		d.RetainedBytes = 0
+	} else if current.Retained.Day < d.RetainedDay {
+		d.RetainedBytes = unknownBytes
+	}
+	d.RecentBytes = min(d.RecentBytes, d.RetainedBytes)
+	recentGrowth, retainedGrowth := current.Recent.computeGrowth(previous.Recent), current.Retained.computeGrowth(previous.Retained)
+	if isRecentIntact {
+		newBytes = max(newBytes, recentGrowth-d.RecentBytes)
+	}
+	if isRetainedComparable {
+		newBytes = max(newBytes, retainedGrowth-d.RetainedBytes)
+	}
+	d.RecentBytes, d.RetainedBytes = d.RecentBytes+newBytes-recentGrowth, d.RetainedBytes+newBytes-retainedGrowth
+	if !isRecentIntact {
+		d.RecentBytes = unknownBytes
+	}
+	if !isRetainedComparable {
+		d.RetainedBytes = unknownBytes
+	}
+	d.Day, d.RetainedDay = current.Recent.Day, max(d.RetainedDay, current.Retained.Day)
+	return newBytes
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/version"
@@ -198,25 +199,89 @@ func TestRebuildThatDropsNothingAfterADeletionOmitsNoLaterLines(t *testing.T) {
 	c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -4).UnixNano() }
 	c.sampleSizes(1, map[int]int64{10: 250})
 	c.sampleSizes(2, map[int]int64{10: 250, 0: 70})
-	actual := c.readAllRows()[0].IngestedBytes
-	requireEqual(t, true, actual <= 320)
-	knownbug.Expect(t, "A rebuild after a deletion makes later rebuilds omit usage", func() error {
-		if actual < 320 {
-			return fmt.Errorf("%d of 320 bytes are counted", actual)
-		}
-		return nil
-	})
+	requireEqual(t, int64(320), c.sumIngestedBytes())
+}
+
+func (c *fakeCluster) sumIngestedBytes() (ingestedBytes int64) {
+	for _, row := range c.readAllRows() {
+		ingestedBytes += row.IngestedBytes
+	}
+	return ingestedBytes
 }
 
 func TestObjectThatARebuildDropsInTheFirstClusterVersionCountsOnce(t *testing.T) {
-	c := newFakeCluster(t)
-	for resetVersion, rawBytes := range []int64{250, 0, 250} {
-		c.sampleSizes(uint64(resetVersion), map[int]int64{0: rawBytes})
-	}
-	knownbug.Expect(t, "A second rebuild can bill a restored object again", func() error {
-		if actual := c.readAllRows()[0].IngestedBytes; actual > 250 {
-			return fmt.Errorf("%d bytes are counted, expected 250", actual)
+	for _, ageInDays := range []int{0, 5} {
+		for finalizedSampleIndex := range 5 {
+			c := newFakeCluster(t)
+			for index, sample := range [][2]int64{{0, 250}, {1, 0}, {1, 0}, {2, 250}} {
+				if index == finalizedSampleIndex {
+					c.activateRetainedBytes()
+				}
+				c.sampleSizes(uint64(sample[0]), map[int]int64{ageInDays: sample[1]})
+			}
+			requireEqual(t, int64(250), c.sumIngestedBytes())
 		}
-		return nil
-	})
+	}
+}
+
+func TestObjectThatARebuildDropsBeforeTheEndOfACanceledRequestCountsOnce(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -4).UnixNano() }
+	c.sampleSizes(0, map[int]int64{10: 250})
+	c.sampleSizes(1, nil)
+	c.getLastRemovedTimestamp = nil
+	c.sampleSizes(1, nil)
+	c.sampleSizes(2, map[int]int64{10: 250})
+	requireEqual(t, int64(250), c.sumIngestedBytes())
+}
+
+// The first rebuild lists removed entries of yesterday again, and drops as many bytes of today.
+func TestObjectWhoseLossRemovedEntriesMaskCountsOnce(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	removedTimestamp := c.now.AddDate(0, 0, -1).UnixNano()
+	c.getLastRemovedTimestamp = func(string) int64 { return removedTimestamp }
+	c.sampleSizes(0, map[int]int64{0: 250})
+	c.sampleSizes(1, map[int]int64{1: 250})
+	c.now = c.now.AddDate(0, 0, 1)
+	c.sampleSizes(2, map[int]int64{1: 250})
+	requireEqual(t, int64(250), c.sumIngestedBytes())
+}
+
+func TestDroppedObjectReducesNoUsageOfLaterDays(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	c.sampleSizes(0, map[int]int64{0: 250})
+	c.sampleSizes(1, nil)
+	c.now = c.now.AddDate(0, 0, 3)
+	c.sampleSizes(1, nil)
+	c.sampleSizes(2, map[int]int64{0: 70})
+	requireEqual(t, int64(320), c.sumIngestedBytes())
+}
+
+func TestRowsAreStaleAfterAnExpiryUntilTheManifestsCountOmissions(t *testing.T) {
+	c := newFakeCluster(t)
+	start := c.now.UnixNano()
+	c.publishLines(start, start+25)
+	c.measurement = new(c.measureManifest(nil))
+	c.advanceDays(0)
+	c.advanceDays(1)
+	transaction, err := c.store.Begin(t.Context(), "acme")
+	requireEqual(t, nil, err)
+	objects, err := transaction.ListObjects(t.Context(), model.AllTime)
+	requireEqual(t, nil, err)
+	_, err = transaction.Commit(t.Context(), catalog.Change{Remove: objects, Expired: model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}})
+	requireEqual(t, nil, err)
+	c.advanceDays(1)
+	c.activateRetainedBytes()
+	c.advanceDays(1)
+	c.advanceDays(1)
+	var staleDays []string
+	for _, row := range c.readAllRows() {
+		if row.IsStale {
+			staleDays = append(staleDays, row.Day)
+		}
+	}
+	requireEqual(t, "[2027-01-02 2027-01-03]", fmt.Sprint(staleDays))
 }

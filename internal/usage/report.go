@@ -74,7 +74,9 @@ func (s *Service) visitRows(ctx context.Context, selected selection, visit func(
 func (s *Service) readRows(ctx context.Context, day time.Time, selected selection) (rows []Row, _ error) {
 	record, err := s.readAccounts(ctx, day, selected.tenant)
 	if err == nil && selected.measuresOpenDay && !record.IsFinal {
-		err = s.refreshAccount(ctx, day, &record.Accounts[0])
+		current := &record.Accounts[0]
+		err = s.refreshAccount(ctx, day, current)
+		current.IsStale = current.IsStale || !record.HasOmissionCounts && s.mayHaveUncountedOmission(ctx, current.Tenant)
 	}
 	for _, current := range record.Accounts {
 		rows = record.appendRow(rows, day, current)

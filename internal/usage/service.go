@@ -53,6 +53,8 @@ type Config struct {
 	GetLimits  func(tenant string) tenant.Overrides
 	// GetLastRemovedTimestamp, if not nil, returns the last timestamp that a retention or a deletion of tenant selects, or a negative one.
 	GetLastRemovedTimestamp func(tenant string) int64
+	// HasIrrevocableDeletions, if not nil, reports whether a deletion may have removed an entry of tenant.
+	HasIrrevocableDeletions func(tenant string) bool
 	// Versions, if it is nil, allows only the formats of the first cluster version.
 	Versions *version.Gate
 	// CounterDirectory, unless it is empty, keeps the scanned and refused bytes of a process for the next one. Its parent must exist.

@@ -41,7 +41,8 @@ func (w *world) newCatalog(now func() time.Time, peers catalog.Peers, announceRi
 		store = classifiedBucket{store}
 	}
 	return catalog.New(catalog.Config{
-		Bucket: store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
+		IsFeatureActive: w.isRemovalRecordActive,
+		Bucket:          store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
 		Environment: &catalog.Environment{
 			Incarnation: w.drawIncarnation(), Random: w.random.Uint64, Now: now, Sleep: w.sleepInEnvironment,
 			Runner: parallel.Runner{IsSequential: true},
@@ -89,7 +90,7 @@ func (n *node) newStorage() *compactor.Compactor {
 		Store: n.catalog.Store, NodeID: n.member.ID, IsOwner: func(string) bool { return true }, Logger: slog.New(omissionCounter{w}),
 		CompactionInterval: w.compactionInterval, DeletionDelay: w.deletionDelay, ReadConfirmedTime: n.clock.ConfirmTime,
 		Cluster: storageCluster{n}, Replicas: storageCluster{n}, RoundInterval: w.roundInterval, RoundPartBytes: w.roundPartBytes,
-		PackedTenantBytes: packedTenantBytes, ReadIrrevocableDeletions: w.readIrrevocableDeletions, Versions: w.storageVersions,
+		PackedTenantBytes: packedTenantBytes, ReadIrrevocableDeletions: w.readIrrevocableDeletions,
 		ReadRetention: func(_ context.Context, tenant string) (time.Duration, error) { return w.getRetention(tenant), nil },
 	})
 }

@@ -166,7 +166,11 @@ func (c omissionCounter) Handle(_ context.Context, record slog.Record) error {
 func configureUsageChecks(w *world) {
 	w.checksUsage, w.retention = true, w.drawDuration(3*time.Second, 20*time.Second)
 	w.storageVersions = version.NewGate(version.Supported)
-	w.storageVersions.RaiseVersion(catalog.RemovalEndFeature.Version)
+	w.storageVersions.RaiseVersion(catalog.RemovalRecordFeature.Version)
+}
+
+func (w *world) isRemovalRecordActive(feature version.Feature) bool {
+	return feature == catalog.RemovalRecordFeature && w.storageVersions != nil && w.storageVersions.IsActive(feature)
 }
 
 // startUsageChecks resends entries of any age, as clients and returning nodes do, rebuilds a manifest, and checks the usage of each tenant.

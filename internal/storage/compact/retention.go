@@ -82,7 +82,7 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 	change := catalog.Change{Add: output.Objects, Remove: removed, DuplicateCount: output.DuplicateCount}
 	if expiredEntryCount > 0 {
 		change.Expired = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: p.getExpiredRange()}}
-		p.config.Merger.AccountForRemoval(&change, p.getExpiredRange())
+		change.MeasureCredit = p.config.Merger.NewRemovalCredit()
 		change.CheckPrecondition = func(ctx context.Context) error { return p.confirmRetention(ctx, expiredEntryCount) }
 	}
 	return p.config.Collector.CommitChange(ctx, transaction, change, p.deletionDelay, func() {

@@ -26,7 +26,6 @@ import (
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 	"ringlog/internal/storage/repair"
-	"ringlog/internal/version"
 )
 
 const (
@@ -55,9 +54,8 @@ type Config struct {
 	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
 	// GetCachedRetention is as in compact.Config.
 	GetCachedRetention func(tenant string) time.Duration
-	// ReadIrrevocableDeletions and Versions are as in merge.Config.
+	// ReadIrrevocableDeletions is as in merge.Config.
 	ReadIrrevocableDeletions func(ctx context.Context, tenant string) (model.Deletions, error)
-	Versions                 *version.Gate
 	// GetShortestRetention is as in publish.Config.
 	GetShortestRetention func(tenant string) time.Duration
 	// GetEarliestTime, if not nil, returns the time by which queries hide expired entries.
@@ -134,7 +132,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart,
 		ReadBuilderLoad: c.readBuilderLoad, FindRemoteCandidates: c.findRemoteCandidates, ReadCached: config.ReadCached,
 		GetPlacementNode: c.getPlacementNode, CacheObject: config.CacheObject, Scheduler: config.Scheduler, Memory: config.Memory,
-		ReadRecords: c.readRecords, ReadIrrevocableDeletions: config.ReadIrrevocableDeletions, Versions: config.Versions,
+		ReadRecords: c.readRecords, ReadIrrevocableDeletions: config.ReadIrrevocableDeletions,
 		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})
 	c.Flusher = flush.New(flush.Config{

@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/status"
@@ -33,10 +33,11 @@ type usageFixture struct {
 func runWithUsageFixture(t *testing.T, test func(*testing.T, *usageFixture)) {
 	runWithFixture(t, func(t *testing.T, base *fixture) {
 		f := &usageFixture{fixture: base, versions: version.NewGate(version.Supported)}
-		f.versions.RaiseVersion(catalog.RemovalEndFeature.Version)
-		f.flusher = f.newCompactorWithConfig(Config{
-			Versions: f.versions, ReadIrrevocableDeletions: f.readIrrevocableDeletions,
-		})
+		f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
+		f.isFeatureActive = func(feature version.Feature) bool {
+			return feature == catalog.RemovalRecordFeature && f.versions.IsActive(feature)
+		}
+		f.flusher = f.newCompactorWithConfig(Config{ReadIrrevocableDeletions: f.readIrrevocableDeletions})
 		time.Sleep(12 * time.Hour)
 		test(t, f)
 	})
@@ -52,6 +53,14 @@ func (f *usageFixture) readIrrevocableDeletions(context.Context, string) (model.
 
 // newLines returns a record with 50 new lines of about lineBytes for each of ages. The lines start with word.
 func (f *usageFixture) newLines(word string, lineBytes int, ages ...time.Duration) record {
+	return newBilledRecord(f.newRun(word, lineBytes, ages...))
+}
+
+func newBilledRecord(run model.Run) record {
+	return record{billedTenant, block.AppendRecord(nil, []model.Run{run})}
+}
+
+func (f *usageFixture) newRun(word string, lineBytes int, ages ...time.Duration) model.Run {
 	run := model.Run{Key: model.AppendStreamKey(nil, model.Labels{{Name: "pod", Value: "api"}})}
 	for _, age := range ages {
 		for index := range int64(50) {
@@ -60,7 +69,7 @@ func (f *usageFixture) newLines(word string, lineBytes int, ages ...time.Duratio
 			f.sentBytes += int64(len(line))
 		}
 	}
-	return record{billedTenant, block.AppendRecord(nil, []model.Run{run})}
+	return run
 }
 
 func (f *usageFixture) measureUsage() *usage.Measurement {
@@ -168,7 +177,7 @@ func TestLateCopyCountsOnceAfterAPassWithAnEarlierCutoff(t *testing.T) {
 		f.expireLines(2 * time.Hour)
 		f.publishRecords(older)
 		paused := f.newCompactorWithConfig(Config{
-			Versions: f.versions, ReadConfirmedTime: func(context.Context) (time.Time, error) { return time.Now().Add(-2 * time.Hour), nil },
+			ReadConfirmedTime: func(context.Context) (time.Time, error) { return time.Now().Add(-2 * time.Hour), nil },
 		})
 		requireNoError(t, paused.tenants.CompactTenant(t.Context(), billedTenant, compact.Forced, 0))
 		f.publishRecords(old)
@@ -234,7 +243,7 @@ func TestDamagedResendPreventsNoDeletionAndIsNotCounted(t *testing.T) {
 
 func TestPurgeKeepsTheRootFormatOfTheFirstClusterVersion(t *testing.T) {
 	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
-		f.flusher = f.newCompactorWithConfig(Config{Versions: version.NewGate(version.Supported)})
+		f.versions = version.NewGate(version.Supported)
 		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
 		removals["line filter"](f)
 		if header := f.readObject(catalog.ManifestKey(billedTenant))[:4]; string(header) != "RLC\x04" {
@@ -293,7 +302,7 @@ func TestPublicationThatCannotReadTheSettingsIsRepeatedAndCounts(t *testing.T) {
 		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
 		removals["line filter"](f)
 		flushed := []model.Level0Object{f.flushRecords(1, f.newLines("new", 10, 4*time.Hour))}
-		failing := f.newCompactorWithConfig(Config{Versions: f.versions, ReadIrrevocableDeletions: func(context.Context, string) (model.Deletions, error) {
+		failing := f.newCompactorWithConfig(Config{ReadIrrevocableDeletions: func(context.Context, string) (model.Deletions, error) {
 			return nil, status.Errorf(status.Unavailable, "injected outage")
 		}})
 		_ = failing.Publish(t.Context(), flushed)
@@ -307,7 +316,7 @@ func TestLateCopyOfRemovedLinesInARoundCountsOnce(t *testing.T) {
 		old := f.newLines("old", 10, 3*time.Hour)
 		f.publishRecords(old)
 		removals["line filter"](f)
-		node := f.newCompactorWithConfig(Config{Versions: f.versions, ReadIrrevocableDeletions: f.readIrrevocableDeletions, Replicas: partialReplicas{old.data}})
+		node := f.newCompactorWithConfig(Config{ReadIrrevocableDeletions: f.readIrrevocableDeletions, Replicas: partialReplicas{old.data}})
 		header := replica.Header{ID: model.ID{Writer: model.Incarnation{7}}, Tenant: billedTenant}
 		requireNoError(t, node.PublishRecords(t.Context(), 1, []*replica.Record{{Header: header}}, true))
 		f.requireExactUsage()
@@ -329,48 +338,90 @@ func TestAbandonedResendIsNotCounted(t *testing.T) {
 	})
 }
 
-func TestLateCopyOfLinesThatTheFirstClusterVersionHasDeletedCountsOnce(t *testing.T) {
-	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
-		f.flusher = f.newCompactorWithConfig(Config{Versions: version.NewGate(version.Supported), ReadIrrevocableDeletions: f.readIrrevocableDeletions})
-		old := f.newLines("old", 10, 3*time.Hour)
-		f.publishRecords(old)
-		removals["line filter"](f)
-		f.publishRecords(old)
-		knownbug.Expect(t, "Lines that were deleted before the upgrade is finalized are billed again", func() error {
-			if actual := f.measureUsage().TotalBytes; actual > f.sentBytes {
-				return fmt.Errorf("%d bytes are counted, expected %d", actual, f.sentBytes)
-			}
-			return nil
-		})
-	})
+func TestLateCopyOfLinesThatTheFirstClusterVersionHasRemovedCountsOnce(t *testing.T) {
+	for name, remove := range removals {
+		for _, isFinalized := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, isFinalized=%t", name, isFinalized), func(t *testing.T) {
+				runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
+					f.versions = version.NewGate(version.Supported)
+					old := f.newLines("old", 10, 3*time.Hour)
+					f.publishRecords(old)
+					if remove(f); isFinalized {
+						f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
+					}
+					for range 2 {
+						f.publishRecords(old)
+						f.requireExactUsage()
+					}
+				})
+			})
+		}
+	}
 }
 
-func TestOmissionInTheFirstClusterVersionIsReported(t *testing.T) {
+func TestLinesThatArePublishedBeforeTheFirstPurgeOfAnUpgradedManifestCount(t *testing.T) {
 	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
-		f.flusher = f.newCompactorWithConfig(Config{Versions: version.NewGate(version.Supported)})
+		f.versions = version.NewGate(version.Supported)
 		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
-		removals["expiry"](f)
-		f.publishRecords(f.newLines("old", 10, 4*time.Hour))
-		knownbug.Expect(t, "Omitted usage marks no row until the upgrade is finalized", func() error {
-			if actual := f.measureUsage(); actual.TotalBytes < f.sentBytes && actual.OmissionCount == 0 {
-				return fmt.Errorf("%d of %d bytes are counted, and OmissionCount is 0", actual.TotalBytes, f.sentBytes)
-			}
-			return nil
-		})
+		removals["line filter"](f)
+		f.publishRecords(f.newLines("new", 10, 4*time.Hour))
+		f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.publishRecords(f.newLines("new", 10, 4*time.Hour))
+		time.Sleep(time.Minute)
+		f.deletions = append(f.deletions, model.Deletion{Query: `{pod="api"} |= "new"`, TimeRange: model.AllTime, Created: time.Now().UnixMicro()})
+		f.publishRecords(f.newLines("new", 10, 4*time.Hour))
+		f.requireExactUsage()
 	})
 }
 
-// checkAllBytesCounted returns an error if the usage is too low, and fails the test if it is too high.
-func (f *usageFixture) checkAllBytesCounted() error {
-	f.t.Helper()
-	actual := f.measureUsage().TotalBytes
-	if actual > f.sentBytes {
-		f.t.Fatalf("%d bytes are counted, expected at most %d", actual, f.sentBytes)
+func TestUnreadableSettingsOmitNoCurrentLinesInTheFirstClusterVersion(t *testing.T) {
+	runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
+		f.versions = version.NewGate(version.Supported)
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["line filter"](f)
+		f.flusher = f.newCompactorWithConfig(Config{ReadIrrevocableDeletions: func(context.Context, string) (model.Deletions, error) {
+			return f.deletions, errors.New("injected damage")
+		}})
+		f.publishRecords(f.newLines("new", 10, time.Minute))
+		f.requireExactUsage()
+	})
+}
+
+func TestResendAfterALongerRetentionCountsOnce(t *testing.T) {
+	runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
+		old := f.newRun("old", 10, 3*time.Hour)
+		f.publishRecords(newBilledRecord(old))
+		removals["expiry"](f)
+		f.retention = 24 * time.Hour
+		for index := range old.Entries {
+			old.Entries[index].ExemptFromExpiry(time.Now().Add(time.Minute).UnixMicro())
+		}
+		f.publishRecords(newBilledRecord(old), f.newLines("new", 10, 4*time.Hour, 2*time.Hour))
+		f.requireExactUsage()
+		f.requireOmissionCount(1)
+	})
+}
+
+func TestResendOfALostObjectCountsOnce(t *testing.T) {
+	for _, isRebuilt := range []bool{false, true} {
+		runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+			lost := f.newLines("new", 10, time.Hour)
+			f.publishRecords(lost)
+			key := f.listObjects(billedTenant)[0].Key()
+			if requireNoError(t, f.bucket.Delete(t.Context(), key)); isRebuilt {
+				requireNoError(t, f.flusher.store.RebuildManifest(t.Context(), billedTenant, nil))
+				f.sentBytes = 0 // The counter restarts.
+			} else {
+				damaged, err := repair.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+				requireNoError(t, err)
+				requireNoError(t, damaged.Abandon(t.Context()))
+			}
+			f.publishRecords(lost, f.newLines("new", 10, 2*time.Hour, time.Minute))
+			f.requireExactUsage()
+			f.requireOmissionCount(1)
+		})
 	}
-	if actual < f.sentBytes {
-		return fmt.Errorf("%d of %d bytes are counted", actual, f.sentBytes)
-	}
-	return nil
 }
 
 func TestLinesThatARetentionHidesBeforeTheFirstExpiryCount(t *testing.T) {
@@ -385,13 +436,14 @@ func TestLinesThatARetentionHidesBeforeTheFirstExpiryCount(t *testing.T) {
 }
 
 func TestLinesThatARetentionHidesBeyondTheLastExpiryCount(t *testing.T) {
-	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+	runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
 		f.publishRecords(f.newLines("old", 10, 6*time.Hour, time.Minute))
 		f.expireLines(5 * time.Hour)
 		removals["line filter"](f)
 		f.retention = 2 * time.Hour
 		f.publishRecords(f.newLines("new", 10, 3*time.Hour))
-		knownbug.Expect(t, "Lines that a retention hides before their publication may not be billed", f.checkAllBytesCounted)
+		f.requireExactUsage()
+		f.requireOmissionCount(0)
 	})
 }
 
@@ -404,6 +456,21 @@ func TestPublicationWhoseReadIsRejectedCounts(t *testing.T) {
 		_ = f.flusher.Publish(t.Context(), flushed)
 		f.bucket.SetHook(nil)
 		requireNoError(t, f.flusher.Publish(t.Context(), flushed))
-		knownbug.Expect(t, "A read that the bucket rejects omits an object from the usage", f.checkAllBytesCounted)
+		f.requireExactUsage()
+	})
+}
+
+func TestPermanentlyRejectedReadBlocksNoPublication(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["line filter"](f)
+		flushed := []model.Level0Object{f.flushRecords(1, f.newLines("new", 10, 4*time.Hour))}
+		f.interceptObjectReads(func() error { return status.Errorf(status.Internal, "%w", bucket.ErrRejected) })
+		for range 3 {
+			_ = f.flusher.Publish(t.Context(), flushed)
+		}
+		requireNoError(t, f.flusher.Publish(t.Context(), flushed))
+		f.bucket.SetHook(nil)
+		f.requireOmissionCount(1)
 	})
 }

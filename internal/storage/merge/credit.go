@@ -8,7 +8,9 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
@@ -27,6 +29,8 @@ const (
 	maxCreditMeasurements = 3
 	// maxParallelCreditScans bounds the objects that a publication reads at once. An import adds one for each of its days.
 	maxParallelCreditScans = 16
+	// maxRejectedPublications bounds how often in a row a rejected read fails a publication of one tenant. The rejection may be permanent.
+	maxRejectedPublications = 3
 )
 
 var errContendedManifest = errors.New("other commits keep changing the overlapping objects")
@@ -45,15 +49,8 @@ func (m *Merger) newDistinctCounter(memoryClass memory.Class, slotClass sched.Cl
 	return DistinctCounter{Store: m.store, Scheduler: m.config.Scheduler, Memory: m.config.Memory, MemoryClass: memoryClass, SlotClass: slotClass}
 }
 
-// AccountForRemoval sets MeasureCredit and RemovedRange of change, which expires or purges entries within timeRange.
-func (m *Merger) AccountForRemoval(change *catalog.Change, timeRange model.TimeRange) {
-	change.MeasureCredit = m.newRemovalCredit()
-	if m.config.Versions != nil && m.config.Versions.IsActive(catalog.RemovalEndFeature) {
-		change.RemovedRange = &timeRange
-	}
-}
-
-func (m *Merger) newRemovalCredit() catalog.CreditFunc {
+// NewRemovalCredit returns the catalog.Change.MeasureCredit of one commit that expires or purges entries.
+func (m *Merger) NewRemovalCredit() catalog.CreditFunc {
 	counter := m.newDistinctCounter(memory.Compaction, sched.Compaction)
 	var measuredKeys []string
 	var credit catalog.Credit
@@ -185,36 +182,72 @@ type publicationCredit struct {
 
 // measureCredit always returns an upper bound, since an entry that a deletion selects may also be new.
 func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (catalog.Credit, error) {
-	deletions, removed, lastRemovalTime := current.ListRemovals()
-	overlapsRemoved := func(object catalog.Object) bool { return object.Section.TimeRange.Overlaps(removed) }
-	if p.config.ReadIrrevocableDeletions != nil && slices.ContainsFunc(change.Add, overlapsRemoved) {
-		irrevocable, err := p.config.ReadIrrevocableDeletions(ctx, change.Add[0].Section.Tenant)
-		if err != nil {
-			if isTransientError(ctx, err) {
-				return catalog.Credit{}, err
-			}
-			p.config.Logger.Warn("the usage omits the lines that may have been deleted before", "tenant", change.Add[0].Section.Tenant, "error", err)
-			irrevocable = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}
-		}
-		for _, deletion := range irrevocable {
-			if deletion.IsRetention && !current.HasExpiries() {
-				continue
-			}
-			if deletion.TimeRange = deletion.TimeRange.Intersect(removed); deletion.Created <= lastRemovalTime {
-				deletions = append(deletions, deletion)
-			}
-		}
-	}
-	added := slices.DeleteFunc(slices.Clone(change.Add), func(object catalog.Object) bool { return !deletions.Overlaps(object.Section.TimeRange) })
-	if len(added) == 0 {
+	if len(change.Add) == 0 {
 		return catalog.Credit{}, nil
 	}
-	creditBytes, err := p.countRemovedBytes(ctx, current, added, deletions)
-	if err != nil && !isTransientError(ctx, err) {
-		logUnknownCredit(p.config.Logger, added, p.selectedBytes, err)
-		creditBytes, err = p.selectedBytes, nil
+	tenant := change.Add[0].Section.Tenant
+	deletions, err := p.listAppliedDeletions(ctx, current, change.Add)
+	if err != nil {
+		return catalog.Credit{}, err
 	}
-	return catalog.Credit{RawBytes: creditBytes, IsUpperBound: true}, err
+	var creditBytes int64
+	added := slices.DeleteFunc(slices.Clone(change.Add), func(object catalog.Object) bool { return !deletions.Overlaps(object.Section.TimeRange) })
+	if len(added) > 0 {
+		creditBytes, err = p.countRemovedBytes(ctx, current, added, deletions)
+	}
+	if err != nil {
+		if p.shouldFailCommit(ctx, tenant, err) {
+			return catalog.Credit{}, err
+		}
+		logUnknownCredit(p.config.Logger, added, p.selectedBytes, err)
+		creditBytes = p.selectedBytes
+	}
+	p.rejectionCounts.Delete(tenant)
+	return catalog.Credit{RawBytes: creditBytes, IsUpperBound: true}, nil
+}
+
+// shouldFailCommit reports whether to repeat the publication of tenant after err, instead of omitting lines. It counts a rejection.
+func (p *publicationCredit) shouldFailCommit(ctx context.Context, tenant string, err error) bool {
+	if !errors.Is(err, bucket.ErrRejected) {
+		return isTransientError(ctx, err)
+	}
+	count, _ := p.rejectionCounts.LoadOrStore(tenant, new(atomic.Int64))
+	return count.(*atomic.Int64).Add(1) <= maxRejectedPublications
+}
+
+// listAppliedDeletions returns deletions that select each entry which current may have lost in the time ranges of added.
+func (p *publicationCredit) listAppliedDeletions(ctx context.Context, current *catalog.Manifest, added []catalog.Object) (model.Deletions, error) {
+	record, tenant := current.GetRemovalRecord(), added[0].Section.Tenant
+	// A record with UnknownExpiryRange has a wider PurgedRange.
+	overlapsPurge := func(object catalog.Object) bool { return object.Section.TimeRange.Overlaps(record.PurgedRange) }
+	if p.config.ReadIrrevocableDeletions == nil || !slices.ContainsFunc(added, overlapsPurge) {
+		return record.Deletions, nil
+	}
+	irrevocable, err := p.config.ReadIrrevocableDeletions(ctx, tenant)
+	if err != nil && p.shouldFailCommit(ctx, tenant, err) {
+		return nil, err
+	}
+	// Without a stored record, PurgedRange has all current entries of each tenant that was ever compacted.
+	if err != nil && current.HasRemovalRecord() {
+		p.config.Logger.Warn("the usage omits the lines that may have been deleted before", "tenant", tenant, "error", err)
+		irrevocable = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}
+	}
+	deletions := slices.Clone(record.Deletions)
+	for _, deletion := range irrevocable {
+		// Within UnknownExpiryRange, any arrival may be the resend of an expired entry. The deletion of an ID's previous owner is no
+		// expiry, and only its range exceeds its ArrivalEnd.
+		if resent := deletion; deletion.ArrivalEnd != 0 && deletion.TimeRange.Max <= time.UnixMicro(deletion.ArrivalEnd).UnixNano() {
+			resent.ArrivalEnd, resent.TimeRange = 0, deletion.TimeRange.Intersect(record.UnknownExpiryRange)
+			deletions = append(deletions, resent)
+		}
+		if deletion.IsRetention {
+			deletion.TimeRange = deletion.TimeRange.Intersect(record.UnknownExpiryRange)
+		}
+		if deletion.TimeRange = deletion.TimeRange.Intersect(record.PurgedRange); deletion.Created <= record.PurgeTime {
+			deletions = append(deletions, deletion)
+		}
+	}
+	return deletions, nil
 }
 
 // countRemovedBytes returns the size of the entries of added that deletions selects and current lacks. The others are duplicates,

@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
@@ -15,7 +16,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/sched"
-	"ringlog/internal/version"
 )
 
 // Config configures a Merger.
@@ -36,9 +36,8 @@ type Config struct {
 	FindRemoteCandidates func(ctx context.Context, node model.NodeID, request CandidateRequest) ([]string, error)
 	ReadRecords          ReadRecordsFunc
 	// ReadIrrevocableDeletions, if not nil, reads from the bucket what the tenant's retentions and irrevocable deletions select.
+	// With an error, it returns those that it has read last.
 	ReadIrrevocableDeletions func(ctx context.Context, tenant string) (model.Deletions, error)
-	// Versions, if it is nil, allows only the formats of the first cluster version.
-	Versions *version.Gate
 	// ReadCached, if not nil, fills read from what was passed to CacheObject, and reports whether it could.
 	ReadCached func(read block.Read) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.
@@ -61,6 +60,8 @@ type Merger struct {
 	load          loadMeter
 	// attempts holds the budget for repeating late parts.
 	attempts *peer.Table[int]
+	// rejectionCounts holds, by tenant, the number of consecutive publications that a rejected read has failed.
+	rejectionCounts sync.Map
 	// costlyScanLock is held by the one exclusionPass with isCostly that runs.
 	costlyScanLock *semaphore.Weighted
 	// verificationSequence numbers the verifications in the order of their starts. verifications holds, by object key, the

@@ -143,8 +143,7 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 	}); err != nil {
 		return err
 	}
-	change := catalog.Change{CheckPrecondition: p.CheckPrecondition}
-	p.Merger.AccountForRemoval(&change, p.Deletions.GetTimeRange())
+	change := catalog.Change{CheckPrecondition: p.CheckPrecondition, MeasureCredit: p.Merger.NewRemovalCredit(), PurgedRange: new(p.Deletions.GetTimeRange())}
 	change.Expired = slices.DeleteFunc(slices.Clone(p.Deletions), func(deletion model.Deletion) bool { return !deletion.IsRetention })
 	var unchanged []catalog.Object
 	var excludedCount int64

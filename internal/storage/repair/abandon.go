@@ -180,7 +180,7 @@ func (o *DamagedObject) removeFromManifest(ctx context.Context, listed catalog.O
 		return err
 	}
 	// Garbage collection deletes the replaced pages of the manifest.
-	change := catalog.Change{Remove: []catalog.Object{listed}, MeasureCredit: merge.ComputeMaxRemovalCredit}
+	change := catalog.Change{Remove: []catalog.Object{listed}, MeasureCredit: merge.ComputeMaxRemovalCredit, IsDataLoss: true}
 	if _, err = transaction.Commit(ctx, change); errors.Is(err, catalog.ErrSuperseded) {
 		return o.newNotLiveError()
 	}

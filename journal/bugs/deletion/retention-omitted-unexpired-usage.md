@@ -4,9 +4,11 @@
 
 **Cause.** A publication applied the current retentions up to the end of all removals, which the request had raised to about the present.
 
-**Fix.** A publication ignores the retentions while the manifest records no expiry, known or unknown. It costs nothing.
+**Fix.** The root has its own record of the expired ranges, which no commit lowers. A publication applies the current retentions only where that
+record is incomplete.
 
-**Remains.** After a tenant's first expiry the omission still occurs, and the row is `stale`. The recorded cutoff is no safe bound, since a
-paused pass can lower it. The root would need a separate end for expiries; that was not tried.
+**Remains.** That is the time before the rebuild of a damaged manifest, and before the finalization if a line had expired by then. The lost root
+was the only record of the cutoffs, and format 4 keeps just the last one, which a paused pass can lower. A hidden line of that time may thus be a
+copy. It is omitted, and its row is `stale`.
 
-**Test.** `TestLinesThatARetentionHidesBeforeTheFirstExpiryCount`. `TestLinesThatARetentionHidesBeyondTheLastExpiryCount` is expected to fail.
+**Test.** `TestLinesThatARetentionHidesBeforeTheFirstExpiryCount` and `TestLinesThatARetentionHidesBeyondTheLastExpiryCount`.

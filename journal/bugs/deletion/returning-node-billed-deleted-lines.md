@@ -19,8 +19,11 @@ tenant has earlier deletions. Lines that miss that publication are omitted, and 
 **Cost.** Root format 5, from cluster version 2 on. A publication of lines below the end reads the settings, and decodes the objects
 that a deletion overlaps, for at most 10 s in each attempt. A selected line that is published only after the removal is not billed.
 
-**Remains.** A deletion before cluster version 2 records no end, so a node that returns after it still bills its lines again.
+**Before cluster version 2** a deletion recorded no end, so a returning node still billed its lines again. A root of format 4 that has ever
+lost an object now counts as purged up to the present, and gets that range as its record with its first commit after the finalization. Until
+then, each publication of such a tenant costs one conditional GET of the settings, its `tenant delete` first publishes, and lines that an
+irrevocable request selects are omitted even if they precede its purge. If the settings are damaged in that period, the last read ones apply.
 
-**Test.** `TestLateCopyOfRemovedLinesCountsOnce`, `TestLateCopyCountsOnceAfterAPassWithAnEarlierCutoff`,
+**Test.** `TestLateCopyOfLinesThatTheFirstClusterVersionHasRemovedCountsOnce`, `TestLateCopyOfRemovedLinesCountsOnce`, `TestLateCopyCountsOnceAfterAPassWithAnEarlierCutoff`,
 `TestBackdatedLinesThatNoDeletionSelectsCount`, `TestBackdatedLinesThatArePublishedBeforeTheirOwnPurgeCount`,
 `TestTenantDeletionBillsUnpublishedLinesThatPrecedeAnEarlierRemoval` and `TestRandomFaultsNeverBillALineTwice`.

@@ -7,13 +7,13 @@ restored before the next. The usage was 2,000,000 for 1,000,000 bytes.
 
 **Fix.** An account carries each fall, and the growth across later rebuilds first pays that.
 
-A second tester found that no fall was recorded while an open-ended request was pending, since no whole day was then intact. A measurement now
-also has the size of all listed lines (key 8 of the unreleased format 2). Its fall is recorded whenever the retained sizes cannot be compared,
-as also after a longer retention. Lines that were removed between the two samples then count as dropped too.
+A fall cannot always be measured: before cluster version 2 no field stores it, a pending request or a longer retention leaves the sizes
+incomparable, and removed lines that the rebuild lists again can mask it. A second tester and a fixer (models) billed an object twice in four such ways.
+Such a fall now counts as unbounded, for the timestamps up to the day after that rebuild.
 
-**Cost.** If the object never returns, later rebuilds omit up to its size of new lines. Their rows are `stale`.
+**Cost.** If the object never returns, or its size is unknown, later rebuilds omit new lines with those timestamps. Their rows are `stale`. Before
+cluster version 2, only a tenant's first rebuild counts any lines between its two samples.
 
-**Remains.** A fall before cluster version 2 is not recorded.
-
-**Test.** `TestObjectThatOneRebuildDropsAndTheNextListsCountsOnce`, `TestObjectThatARebuildDropsDuringACanceledRequestCountsOnce` and
+**Test.** `TestObjectThatARebuildDropsInTheFirstClusterVersionCountsOnce`, `TestObjectWhoseLossRemovedEntriesMaskCountsOnce`,
+`TestObjectThatARebuildDropsBeforeTheEndOfACanceledRequestCountsOnce`, `TestObjectThatOneRebuildDropsAndTheNextListsCountsOnce`, `TestObjectThatARebuildDropsDuringACanceledRequestCountsOnce` and
 `TestObjectThatARebuildDropsAfterALongerRetentionCountsOnce`.

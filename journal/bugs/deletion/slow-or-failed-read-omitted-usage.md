@@ -9,8 +9,8 @@ bucket with 50 ms of latency counted 1,870,017 of 3,650,017 bytes. An outage of 
 compute time of the scans is bounded, since a tenant chooses its filters. Each step counts for at most 250 ms, so a pause cannot use it up.
 The root counts the commits that omit lines which may be new, and the day of such a commit stays `stale`. So does that of a rebuild.
 
-**Cost.** A field in format 5 of the root, and two in format 2 of a day. Neither format was released. Before cluster version 2, only the log
-reports an omission.
+**Cost.** A field in format 5 of the root, and two in format 2 of a day. Neither format was released. The time before cluster version 2 has
+[its own rule](omission-marked-no-row-before-finalization.md).
 
 **Test.** `TestImportOfManyDaysAfterADeletionCountsOnASlowBucket`, `TestPublicationThatCannotReadItsObjectsIsRepeatedAndCounts`,
 `TestPublicationThatCannotReadTheSettingsIsRepeatedAndCounts` and `TestOnlyTheDayOfAnOmissionOrARebuildStaysStale`.

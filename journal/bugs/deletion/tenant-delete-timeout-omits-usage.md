@@ -1,9 +1,16 @@
-# Other tenants use up the publication timeout of `tenant delete` (open)
+# Other tenants used up the publication timeout of `tenant delete`
 
 **Found by** an independent tester (a model), on billing. With 50 ms of bucket latency and 2,000 other tenants, an import was not billed.
 
-**Cause.** The deletion publishes the whole cluster, for at most 10 s.
+**Cause.** The deletion replaced the earlier requests, so a later publication could not tell which lines those had removed. It therefore first
+published the whole cluster, for at most 10 s.
 
-**Status.** No fix was tried, for lack of time. It needs a publication of one tenant. The manual again advises a sample before the deletion.
+**Fix.** The deletion's request keeps the replaced ones until it is processed, and its erasure publishes before it purges. The usage thus no longer
+depends on the first publication, and the deletion waits no longer than before.
 
-**Test.** `TestTenantDeletionFollowsASlowPublication` is expected to fail.
+**Cost.** A field of the settings, from cluster version 2 on.
+
+**Remains.** The first publication still matters where the manifest [has no record of its expiries](retention-omitted-unexpired-usage.md), and
+before cluster version 2.
+
+**Test.** `TestTenantDeletionKeepsTheReplacedRequestsUntilItIsProcessed`.

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/version"
+)
+
+// RemovalRecordFeature is format 5 of the root, which has a RemovalRecord.
+var RemovalRecordFeature = version.Feature{Name: "the record of the removed entries in a manifest", Version: 2}
+
+const (
+	// futurePushBound exceeds the time by which a push may be ahead of the clock.
+	futurePushBound = 15 * time.Minute
+	// maxRecordedDeletions bounds RemovalRecord.Deletions.
+	maxRecordedDeletions = 2 * model.MaxExpiries
+)
+
+// RemovalRecord bounds the entries that have left a manifest, so that the usage can omit their copies. Each such entry is selected by
+// Deletions, or lies in PurgedRange and is selected by a deletion whose Created is at most PurgeTime, or lies in UnknownExpiryRange and
+// has passed a retention. No bound ever shrinks, unlike those of root.Expiries.
+type RemovalRecord struct {
+	_           struct{} `cbor:",toarray"`
+	PurgedRange model.TimeRange
+	// PurgeTime is in Unix microseconds.
+	PurgeTime          int64
+	UnknownExpiryRange model.TimeRange
+	// Deletions selects the expired and the lost entries.
+	Deletions model.Deletions
+	// OmissionCount is the number of commits whose Credit was a positive upper bound.
+	OmissionCount uint64
+}
+
+// HasRemovalRecord reports whether the root has format 5. Otherwise GetRemovalRecord assumes the worst, and counts no omission.
+func (m *Manifest) HasRemovalRecord() bool { return m.snapshot.Value.Removals != nil }
+
+// GetRemovalRecord returns the record as of m.
+func (m *Manifest) GetRemovalRecord() RemovalRecord {
+	return m.snapshot.Value.getRemovalRecord(m.store.environment.Now())
+}
+
+// mayHaveRemovals is false if r, which has no record, has never lost an entry. A rebuild resets RemovalCount.
+func (r *root) mayHaveRemovals() bool {
+	return r.RemovalCount > 0 || r.Ingestion.ResetVersion != 0 || len(r.Expiries) > 0
+}
+
+func (r *root) getRemovalRecord(now time.Time) RemovalRecord {
+	if r.Removals != nil {
+		return *r.Removals
+	}
+	return r.deriveRemovalRecord(now)
+}
+
+// deriveRemovalRecord ignores r.Removals. Any commit of r until now may then have been a purge.
+func (r *root) deriveRemovalRecord(now time.Time) RemovalRecord {
+	record := RemovalRecord{PurgedRange: model.EmptyTimeRange, UnknownExpiryRange: model.EmptyTimeRange}
+	if r.mayHaveRemovals() {
+		record.PurgedRange, record.PurgeTime = model.TimeRange{Min: math.MinInt64, Max: now.Add(futurePushBound).UnixNano()}, getUnknownEnd(now)
+	}
+	for _, expiry := range r.Expiries {
+		// A later commit may have lowered the cutoff of a known expiry, but no cutoff exceeds the time of the last commit.
+		end := time.UnixMicro(min(expiry.Deletion.ArrivalEnd, getUnknownEnd(now)))
+		record.UnknownExpiryRange = record.UnknownExpiryRange.Union(model.TimeRange{Min: math.MinInt64, Max: end.UnixNano()})
+		if _, isUnknown := expiry.GetUnknownEnd(); !isUnknown {
+			record.addDeletion(expiry.Deletion, model.AllTime)
+		}
+	}
+	return record
+}
+
+// addDeletion adds the entries within removedRange that deletion selects, whatever their arrival. It replaces r.Deletions.
+func (r *RemovalRecord) addDeletion(deletion model.Deletion, removedRange model.TimeRange) {
+	added := model.Deletion{Query: deletion.Query, ExemptSelectors: deletion.ExemptSelectors, TimeRange: deletion.TimeRange.Intersect(removedRange)}
+	if added.TimeRange.IsEmpty() {
+		return
+	}
+	r.Deletions = slices.DeleteFunc(slices.Clone(r.Deletions), func(earlier model.Deletion) bool {
+		isJoined := earlier.HasSameSelectors(deletion) && earlier.TimeRange.Overlaps(deletion.TimeRange)
+		if isJoined {
+			added.TimeRange = added.TimeRange.Union(earlier.TimeRange)
+		}
+		return isJoined
+	})
+	if r.Deletions = append(r.Deletions, added); len(r.Deletions) > maxRecordedDeletions {
+		r.Deletions[1] = model.Deletion{Query: model.AllStreamsQuery, TimeRange: r.Deletions[:2].GetTimeRange()}
+		r.Deletions = r.Deletions[1:]
+	}
+}
+
+// addLostObjects adds the timestamps of objects, whose entries are unknown.
+func (r *RemovalRecord) addLostObjects(objects []Object) {
+	for index := range objects {
+		r.addDeletion(model.Deletion{Query: model.AllStreamsQuery, TimeRange: objects[index].Section.TimeRange}, model.AllTime)
+	}
+}
+
+func (r *RemovalRecord) addChange(change Change, now time.Time) {
+	removedRange := model.EmptyTimeRange
+	for index := range change.Remove {
+		timeRange := change.Remove[index].Section.TimeRange
+		removedRange = removedRange.Union(timeRange)
+		if change.PurgedRange != nil && timeRange.Overlaps(*change.PurgedRange) {
+			r.PurgedRange = r.PurgedRange.Union(model.TimeRange{Min: math.MinInt64, Max: min(timeRange.Max, change.PurgedRange.Max)})
+			r.PurgeTime = max(r.PurgeTime, getUnknownEnd(now))
+		}
+	}
+	for _, expired := range change.Expired {
+		r.addDeletion(expired, removedRange)
+	}
+	if change.IsDataLoss {
+		r.addLostObjects(change.Remove)
+	}
+}
+
+// editRemovalRecord returns the record of the successor of current, or nil if that cannot have one yet.
+func (s *Store) editRemovalRecord(current *root, edit func(*RemovalRecord)) *RemovalRecord {
+	if current.Removals == nil && (s.isFeatureActive == nil || !s.isFeatureActive(RemovalRecordFeature)) {
+		return nil
+	}
+	record := current.getRemovalRecord(s.environment.Now())
+	edit(&record)
+	return &record
+}
