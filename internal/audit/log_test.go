@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/goldentest"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 	"ringlog/internal/wait"
 )
@@ -186,11 +184,11 @@ func TestSaveOutlastsTheTimeoutOfItsCaller(t *testing.T) {
 	})
 }
 
-// addEntriesDuringStalledPut adds two entries whose callers time out, since the first PUT gets no response.
-func addEntriesDuringStalledPut(t *testing.T, log *Log, objects *buckettest.Memory) (lastErr error) {
-	var hasStalled atomic.Bool
+// addEntriesDuringStalledPuts adds two entries, each with a timeout of 1 s. The PUTs that begin within stallDuration get no response.
+func addEntriesDuringStalledPuts(t *testing.T, log *Log, objects *buckettest.Memory, stallDuration time.Duration) (lastErr error) {
+	startTime := time.Now()
 	objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, apply func() error) error {
-		if hasStalled.CompareAndSwap(false, true) {
+		if time.Since(startTime) <= stallDuration {
 			<-ctx.Done()
 			return ctx.Err()
 		}
@@ -208,7 +206,9 @@ func addEntriesDuringStalledPut(t *testing.T, log *Log, objects *buckettest.Memo
 func TestStopSavesTheEntriesBehindAStalledPut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, objects, _ := newTestLog()
-		_ = addEntriesDuringStalledPut(t, log, objects)
+		_ = addEntriesDuringStalledPuts(t, log, objects, 5*time.Second)
+		// The detached save starts no attempt between 3.5 s and 7.5 s.
+		time.Sleep(2 * time.Second)
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		require.NoError(t, log.Run(ctx))
@@ -221,7 +221,7 @@ func TestStopSavesTheEntriesBehindAStalledPut(t *testing.T) {
 func TestStalledPutDoesNotDelayLaterSaves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, objects, _ := newTestLog()
-		knownbug.Expect(t, "A stalled PUT delays later audit entries", func() error { return addEntriesDuringStalledPut(t, log, objects) })
-		time.Sleep(2 * detachedSaveTimeout)
+		require.NoError(t, addEntriesDuringStalledPuts(t, log, objects, 0))
+		require.Equal(t, []string{"first", "second"}, readActions(t, log, ""))
 	})
 }

@@ -56,8 +56,39 @@ func (b *batch) canAddEntry(added Entry) bool {
 	return size < maxExtendedBytes && added.Time.Sub(b.entries[0].Time) < saveInterval
 }
 
-// writeEntries uses a conditional PUT, so that a delayed one cannot replace a later version.
+// firstHedgeDelay is the time after which writeEntries starts a second attempt. It doubles for each further one.
+const firstHedgeDelay = 500 * time.Millisecond
+
+// writeEntries returns the result of the first attempt that ends. It cancels none before, since the bucket may only be slow.
 func (b *batch) writeEntries(ctx context.Context, store bucket.Bucket) error {
+	type result struct {
+		written batch
+		err     error
+	}
+	attemptContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result)
+	for delay := firstHedgeDelay; ; delay *= 2 {
+		go func(written batch) {
+			err := written.runWriteAttempt(attemptContext, store)
+			select {
+			case results <- result{written, err}:
+			case <-attemptContext.Done():
+			}
+		}(*b)
+		select {
+		case first := <-results:
+			*b = first.written
+			return first.err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+		}
+	}
+}
+
+// runWriteAttempt uses a conditional PUT, so that a delayed one cannot replace a later version.
+func (b *batch) runWriteAttempt(ctx context.Context, store bucket.Bucket) error {
 	object := document.Document[[]Entry]{Bucket: store, Key: b.key, Codec: entriesCodec}
 	stored, err := object.Update(ctx, b.stored, func(current document.Snapshot[[]Entry], _ bool) (*[]Entry, error) {
 		if len(current.Value) >= len(b.entries) {
