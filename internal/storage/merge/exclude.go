@@ -17,7 +17,7 @@ import (
 
 // A tenant chooses the filters of its deletions, so their evaluation can take any time, and memory.Compaction serves its waiters in
 // arrival order. A pass therefore evaluates them once, in a scan that holds little memory and gives it up between chunks of blocks.
-// Even one block can take minutes, so the costly scans of all tenants run one block at a time.
+// Even one block can take minutes, so the costly scans of all tenants take turns, and give up their memory within a block too.
 const (
 	// scanChunkBytes is the raw size at which a chunk takes no further block.
 	scanChunkBytes = 4 << 20
@@ -39,6 +39,8 @@ type exclusionPass struct {
 	excludedCount int64
 	isScanned     bool
 	isCostly      bool
+	// matches belongs to the first block without a result, if isCostly is set.
+	matches matchLog
 }
 
 type blockResult struct {
@@ -166,7 +168,7 @@ func (p *exclusionPass) scanSlice(ctx context.Context) error {
 		deadline := p.environment.MonotonicNow().Add(scanSliceDuration)
 		for isDue := false; err == nil && !isDue && len(p.results) < len(step.refs); {
 			err = p.scanNextChunk(ctx, step)
-			isDue = p.environment.MonotonicNow().After(deadline)
+			isDue = p.matches.isSuspended || p.environment.MonotonicNow().After(deadline)
 		}
 		p.isScanned = len(p.results) >= len(step.refs)
 		return err
@@ -181,9 +183,13 @@ func (p *exclusionPass) scanNextChunk(ctx context.Context, step *exclusionStep) 
 		info := refs[len(results)].Info
 		results, rawBytes = append(results, blockResult{excludedCount: info.EntryCount}), rawBytes+info.RawBytes
 	}
+	exclusions := p.exclusions
+	if p.isCostly {
+		exclusions = p.matches.startReplay(exclusions, p.environment.MonotonicNow)
+	}
 	maxComputeTime := step.slot.GetComputeTime() + costlyChunkTime
 	scanner := block.NewScanner(block.ScanOptions{
-		TimeRange: model.AllTime, Exclusions: p.exclusions, SkipLines: true, SkipMetadata: true, SkipIdentity: true, SkipTimes: true,
+		TimeRange: model.AllTime, Exclusions: exclusions, SkipLines: true, SkipMetadata: true, SkipIdentity: true, SkipTimes: true,
 		Checkpoint: func() error {
 			if !p.isCostly && step.slot.GetComputeTime() > maxComputeTime {
 				return errCostlyScan
@@ -204,9 +210,13 @@ func (p *exclusionPass) scanNextChunk(ctx context.Context, step *exclusionStep) 
 			}
 		}
 		return nil
-	}); err != nil {
+	}); err != nil || p.matches.isSuspended {
 		return err
 	}
+	if p.matches.digest != p.matches.replayedDigest {
+		return fmt.Errorf("the resumed scan of block %d of object %s has evaluated other lines", len(p.results), p.stored.Key)
+	}
+	p.matches = matchLog{}
 	for _, result := range results {
 		p.results, p.excludedCount = append(p.results, result), p.excludedCount+result.excludedCount
 	}
