@@ -20,12 +20,18 @@ import (
 // that range is empty, so the format needs no new field.
 const uncheckedRangeMin = math.MaxInt64
 
+// noStreamsQuery matches no stream. The previous release exempts pushes by the TimeRange.Max of each deletion, but only within the
+// union of all ranges. So a stored list with unchecked deletions begins with one that has this query and covers their ranges.
+const noStreamsQuery = `{unchecked="a", unchecked="b"}`
+
 // storedExpiredEntries is expiredEntries without its methods.
 type storedExpiredEntries expiredEntries
 
 // MarshalJSON implements json.Marshaler.
 func (e expiredEntries) MarshalJSON() ([]byte, error) {
-	e.Deletions = slices.Clip(e.Deletions)
+	if len(e.Unchecked) > 0 {
+		e.Deletions = append(model.Deletions{{Query: noStreamsQuery, TimeRange: e.Unchecked.GetTimeRange(), ArrivalEnd: 1}}, e.Deletions...)
+	}
 	for _, deletion := range e.Unchecked {
 		deletion.TimeRange.Min = uncheckedRangeMin
 		e.Deletions = append(e.Deletions, deletion)
@@ -42,10 +48,12 @@ func (e *expiredEntries) UnmarshalJSON(data []byte) error {
 	*e = expiredEntries(stored)
 	e.Deletions = nil
 	for _, deletion := range stored.Deletions {
-		if deletion.TimeRange.Min == uncheckedRangeMin {
+		switch {
+		case deletion.Query == noStreamsQuery:
+		case deletion.TimeRange.Min == uncheckedRangeMin:
 			deletion.TimeRange.Min = model.AllTime.Min
 			e.Unchecked = append(e.Unchecked, deletion)
-		} else {
+		default:
 			e.Deletions, e.Unchecked = append(e.Deletions, deletion), nil
 		}
 	}

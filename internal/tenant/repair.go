@@ -60,6 +60,9 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 		if err := r.readNewestPages(ctx, pageKeys, t); err != nil {
 			return err
 		}
+		if err := r.restoreExpiryCopy(ctx, t); err != nil {
+			return err
+		}
 		t.root.Value.HasUnconfirmedTokens = t.hasValidToken()
 	}
 	// The root may be missing, corrupt, or from before the upgrade.

@@ -1,14 +1,17 @@
 package tenant
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"ringlog/internal/knownbug"
+	"ringlog/internal/bucket"
+	"ringlog/internal/logql"
 	"ringlog/internal/model"
 )
 
@@ -37,25 +40,63 @@ func (s *expiryStore) repairLostPage(t *testing.T) *Registry {
 	return repairer
 }
 
+// runCopier runs the copier of the settings' owner for a few intervals.
+func (s *expiryStore) runCopier(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 4*recordInterval)
+	defer cancel()
+	s.runExpiryCopier(ctx, new(fakeCluster))
+}
+
 func TestRepairKeepsTheIdentityOfAnImport(t *testing.T) {
-	const issueName = "A repair of the settings can double a resent import"
-	t.Run("later expiry", func(t *testing.T) {
-		s, original := newExpiryStore(t), newExpiryDeletion(100, 1000)
-		s.recordExpiry(original)
-		s.lengthenAndCheck(t, original)
-		// Like the catalog, this replaces the record of the earlier expiry.
-		s.recordExpiry(newExpiryDeletion(50, 2000))
-		requireNoError(t, checkImportExemption(original, s.GetExpiryDeletions("acme")))
-		knownbug.Expect(t, issueName, func() error { return checkImportExemption(original, s.repairLostPage(t).GetExpiryDeletions("acme")) })
+	for _, query := range []string{model.AllStreamsQuery, `{app="a"}`} {
+		synctest.Test(t, func(t *testing.T) {
+			s, original := newExpiryStore(t), newExpiryDeletion(100, 1000)
+			s.IsFeatureActive, original.Query = isAnyFeatureActive, query
+			if s.recordExpiry(original); query != model.AllStreamsQuery {
+				original.ArrivalEnd = lengtheningTime
+			}
+			s.lengthenAndCheck(t, original)
+			if query == model.AllStreamsQuery {
+				// Like the catalog, this replaces the record of the earlier expiry.
+				s.recordExpiry(newExpiryDeletion(50, 2000))
+			}
+			requireNoError(t, s.bucket.Put(t.Context(), expiryCopyKey, []byte("corrupt")))
+			s.runCopier(t)
+			repairer := s.repairLostPage(t)
+			requireNoError(t, checkImportExemption(original, repairer.GetExpiryDeletions("acme")))
+			checkEqual(t, model.Deletions{original}, repairer.GetDeletions("acme", time.Now))
+		})
+	}
+}
+
+func TestRepairPrefersAPageToAnOlderCopyOfItsDeletions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, first, second := newExpiryStore(t), newExpiryDeletion(100, 1000), newExpiryDeletion(200, 2000)
+		s.recordExpiry(first)
+		s.lengthenAndCheck(t, first)
+		s.runCopier(t)
+		_, _, err := s.bucket.Get(t.Context(), expiryCopyKey, "")
+		checkEqual(t, true, errors.Is(err, bucket.ErrNotFound))
+		s.IsFeatureActive = isAnyFeatureActive
+		s.runCopier(t)
+		s.recordExpiry(second)
+		s.lengthenAndCheck(t, second)
+		requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
+		repairer := NewRegistry(s.bucket)
+		requireNoError(t, repairer.RepairSettings(t.Context(), true))
+		checkEqual(t, model.Deletions{second}, repairer.GetExpiryDeletions("acme"))
 	})
-	t.Run("stream retention", func(t *testing.T) {
-		s, original := newExpiryStore(t), newExpiryDeletion(100, 1000)
-		original.Query = `{app="a"}`
-		s.recordExpiry(original)
-		original.ArrivalEnd = lengtheningTime
-		s.lengthenAndCheck(t, original)
-		requireNoError(t, checkImportExemption(original, s.GetExpiryDeletions("acme")))
-		knownbug.Expect(t, issueName, func() error { return checkImportExemption(original, s.repairLostPage(t).GetExpiryDeletions("acme")) })
+}
+
+func TestOwnerReplacesACopyOfLaterSettings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newExpiryStore(t)
+		s.IsFeatureActive = isAnyFeatureActive
+		later := expiryCopy{SettingsVersion: 100, Expired: map[string]expiredEntries{"acme": {Deletions: model.Deletions{newExpiryDeletion(100, 1000)}}}}
+		data, err := expiryCopyCodec.Encode(later, 1)
+		requireNoError(t, errors.Join(err, s.bucket.Put(t.Context(), expiryCopyKey, data)))
+		s.runCopier(t)
+		checkEqual(t, 0, len(s.repairLostPage(t).GetExpiryDeletions("acme")))
 	})
 }
 
@@ -74,6 +115,14 @@ func TestRepairKeepsTheIdentityOfAnImportForThePreviousRelease(t *testing.T) {
 		requireNoError(t, err)
 		var previous storedExpiredEntries
 		requireNoError(t, json.Unmarshal(data, &previous))
-		knownbug.Expect(t, "Old nodes double a resent import after a repair", func() error { return checkImportExemption(original, previous.Deletions) })
+		// These are the steps of the previous release's distributor.
+		checkEqual(t, true, previous.Deletions.GetTimeRange().Contains(importTimestamp))
+		exclusions, err := logql.CompileDeletions(previous.Deletions)
+		requireNoError(t, err)
+		expected, resent := model.Entry{Timestamp: importTimestamp}, []model.Entry{{Timestamp: importTimestamp}}
+		checkEqual(t, false, exclusions.Contains(nil, &expected))
+		expected.ExemptFromExpiry(original.ArrivalEnd)
+		exclusions.ExemptEntries(model.Run{Entries: resent})
+		checkEqual(t, expected.Origin, resent[0].Origin)
 	})
 }

@@ -149,6 +149,7 @@ func (s *Store) Run(ctx context.Context, cluster Cluster) error {
 	group.Go(func() { s.runRecorder(ctx, cluster) })
 	group.Go(func() { s.runFencer(ctx, cluster) })
 	group.Go(func() { s.runDeletionChecker(ctx, cluster) })
+	group.Go(func() { s.runExpiryCopier(ctx, cluster) })
 	group.Go(func() { s.removeAbandonedHolds(ctx, cluster) })
 	if s.config.FilePath != "" {
 		group.Go(func() { s.pollFile(ctx) })

@@ -150,7 +150,7 @@ func TestUncheckedDeletionIsStoredAsAnEmptyRangeForThePreviousRelease(t *testing
 
 	var previous storedExpiredEntries
 	requireNoError(t, json.Unmarshal(data, &previous))
-	checkEqual(t, false, previous.Deletions[1:].Overlaps(model.AllTime))
+	checkEqual(t, false, previous.Deletions[2:].Overlaps(model.AllTime))
 	later := newExpiryDeletion(150, 3000)
 	previous.Deletions = append(previous.Deletions, later)
 	data, err = json.Marshal(previous)

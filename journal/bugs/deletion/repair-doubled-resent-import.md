@@ -9,8 +9,7 @@ the longer retention raised its `arrival_end` above the value in the manifest.
 **Fix.** An unchecked deletion is stored in the existing list, with a range that is empty for the previous release, so it needs no cluster version.
 A deletion of the same expiry keeps its `arrival_end`.
 
-**Cost.** Until the repeated search has finished, a node of the previous release does not exempt a resend.
-That search [needs an upgraded owner](old-nodes-double-import-after-repair.md), and [two other cases](repair-loses-arrival-end-of-import.md) are open.
+**Later finds.** [Old nodes](old-nodes-double-import-after-repair.md) exempted no resend from such a range, and [two other cases](repair-loses-arrival-end-of-import.md) had the same effect.
 
 **Tests.** `TestDeletionOfARepairAppliesOnlyAfterAPublicationAndASearch`, `TestUncheckedDeletionIsStoredAsAnEmptyRangeForThePreviousRelease`,
 `TestLongerRetentionKeepsTheArrivalEndOfADeletionForLateCopies`.

@@ -1,4 +1,4 @@
-# A repair of the settings can double a resent import (open)
+# A repair of the settings can double a resent import
 
 **Found by** an independent tester (a model), reviewing [an earlier fix](repair-doubled-resent-import.md). Lines expire, the retention is lengthened, and 10 old
 lines are imported. After the loss of the settings' pages and `repair-settings --confirm`, a resend gives 20 lines in two cases. `b4d8a7ee` has both.
@@ -10,7 +10,11 @@ and the repair derives it from the manifest's record of the expiry.
 - The expiry was that of a stream retention. `appendNewDeletions` (`internal/tenant/expired.go`) raised its `arrival_end` to the time of the change,
   but `addUncheckedDeletions` restores the value of the manifest.
 
-**Fix.** None was attempted, for lack of time. Lead: store the deletions of each longer retention in the manifest too, and restore those. That is
-a new stored field, which needs a cluster version.
+**Fix.** From cluster version 2, the settings' owner copies all such deletions to `cluster/expired-lines` in the background. A repair takes those of a
+missing or older page from it. The tester's script gives 10 lines in both cases.
 
-**Test.** `TestRepairKeepsTheIdentityOfAnImport` is expected to fail in both cases. It replaces the manifest by a stub, which such a fix must extend.
+**Cost.** One more object, which is written after each change of these deletions, and one GET when a node first owns the settings.
+
+**Remains.** The repair derives the deletions as before if that object is lost too, if the page is lost before the owner has copied a change, and before `finalize-upgrade`.
+
+**Tests.** `TestRepairKeepsTheIdentityOfAnImport`, `TestRepairPrefersAPageToAnOlderCopyOfItsDeletions`, `TestOwnerReplacesACopyOfLaterSettings`.
