@@ -14,7 +14,12 @@ of the settings. Starting again instead could starve a long backup.
 
 **A salvaged copy** has no earlier settings to compare. From cluster version 2, an erasure therefore records the version of the emptied rules in
 the deletion's request, with one more change of the settings. Every restore empties older rules, and deletes the tenant's stored alerts.
-A deletion from before `finalize-upgrade` has no such record.
+A deletion from before `finalize-upgrade` has no such record. For one that `b4d8a7ee` has run, these histories give the same rules and settings:
+
+1. The previous owner stores a group, as version 1. The rules are copied, the tenant is deleted and resumed, and the settings are copied.
+2. The previous owner has no rules. The tenant is deleted and resumed, the next owner stores that group as version 1, and both are copied.
+
+So a salvage could only remove the rules of every tenant that was ever resumed. It keeps them, and they send nothing until `admin rules confirm`.
 
 **Tests.** `TestBackupGivesTheNextOwnerNoRulesOfThePreviousOne`, `TestBackupThatIsPausedAcrossAChangeOfTheOwnerRestoresConsistentRules`,
 `TestSalvageGivesTheNextOwnerNoRulesOfThePreviousOne`.

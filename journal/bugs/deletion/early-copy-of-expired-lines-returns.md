@@ -16,6 +16,14 @@ of a lost partition, its lines before the cutoff of that expiry stay hidden; the
 The deletion would have to precede every publication, at the cost of a flush of the cluster for each expiry.
 `TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload` is expected to fail.
 
+Three other designs were considered, and none was built:
+
+| Design | Why not |
+| --- | --- |
+| Drop the lines before an expiry's cutoff at their publication | It deletes first publications too, which a longer retention must return |
+| Refuse the longer retention if the flush fails for 45 s | The shorter one would go on deleting, for as long as a partition is unavailable |
+| After such a failure, store an unchecked deletion, as a repair does | Until its check, a resend of a line that was only hidden gets another identity, and is doubled |
+
 **Tests.** `TestCopyOfExpiredLinesThatPrecedesALongerRetentionStaysHidden`, `TestNodeThatReturnsBeforeALongerRetentionBringsBackNoExpiredLine`,
 `TestLateCopyAddsNoDeletionAfterAConcurrentLongerRetention`.
 

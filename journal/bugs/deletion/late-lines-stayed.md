@@ -10,8 +10,12 @@
 checks the level-0 objects too, including for a previous owner's lines with timestamps after its deletion. Whoever finds an entry stores the
 requests as unprocessed before it removes that. This replaces the separate mechanism for repetitions.
 
-**Remains.** S3 cannot refuse a PUT that was signed before the deletion and names a new key, so no fix can keep the text out. It stays until the
-next sweep or, if no manifest lists it, the next garbage collection. Collecting in each sweep would list all objects of each such tenant.
+**Remains.** S3 cannot refuse a PUT that was signed before the deletion and names a new key. Its text stays until the next sweep or, if no manifest
+lists it, the next garbage collection. Collecting in each sweep would list all objects of each such tenant.
+
+No change of the erasure alone can prevent that: it cannot tell a crashed writer from a paused one, and waiting for a crashed one would never end. A change of every
+upload could: store an empty object, read the settings, and replace that object with `If-Match`, while an erasure deletes the empty objects. That adds two sequential
+requests to each flush and merge, and every reader of a listing must skip such objects. It was not attempted.
 
 **Cost.** While a processed request exists, one node reads the footers of all level-0 objects in each sweep. A status can return to `received`,
 and `resume` then gets 409.
