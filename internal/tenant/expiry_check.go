@@ -37,7 +37,7 @@ type StoredEntries struct {
 	Publish func(ctx context.Context) error
 	// FindHarmlessCutoff is that of compactor.Compactor.
 	FindHarmlessCutoff func(ctx context.Context, tenant string, deletion model.Deletion) (int64, error)
-	// MayHaveRemovals, if not nil, reports whether tenant has a readable manifest with a removed range (catalog.Manifest.ListRemovals).
+	// MayHaveRemovals, if not nil, reports whether tenant has a readable manifest with a catalog.RemovalRecord.PurgedRange.
 	MayHaveRemovals func(ctx context.Context, tenant string) bool
 }
 

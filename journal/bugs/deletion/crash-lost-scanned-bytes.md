@@ -13,4 +13,7 @@ original key unless that is newer. The object has running sums, so no repetition
 needs a replicated write before each response, so that a query or a 429 would wait for a quorum. A local write before the response would
 let a stalled disk block queries. `TestCountersSurviveACrash` stays an expected failure.
 
+No periodic save can close the gap: a crash between a response and the next save leaves the same durable state as if the request had not been made. The
+error is always in the tenant's favor.
+
 **Test.** `TestNextProcessSavesTheCountersOfACrashedOneOnce`, and `TestRefusedBytesSurviveACrashOfTheirNode` on real processes.
