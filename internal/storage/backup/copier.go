@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/parallel"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/layout"
+	"ringlog/internal/write/firstarrival"
 )
 
 const (
@@ -96,6 +97,9 @@ func describeRoot(rootKey string) string {
 
 // copyRoot copies a snapshot of rootKey that is at least as new as the call.
 func (c *copier) copyRoot(ctx context.Context, area layout.Area, rootKey string) (entries []Entry, err error) {
+	if firstarrival.IsPackKey(rootKey) {
+		return c.copyPack(ctx, rootKey)
+	}
 	var previousRoot []byte
 	for pass, passesOfVersion := 1, 0; ; pass++ {
 		var current snapshot

@@ -1,14 +1,13 @@
 package backup
 
 import (
-	"fmt"
+	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 	"ringlog/internal/write/firstarrival"
 )
@@ -26,23 +25,39 @@ func TestResendAfterAMoveGetsTheFirstArrival(t *testing.T) {
 
 func TestResendAfterARestoreGetsTheFirstArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const pushCount, hashMultiplier = 10_001, 0x9E3779B97F4A7C15
 		source, destination, target := buckettest.NewMemory(), buckettest.NewMemory(), buckettest.NewMemory()
-		resolveArrival(t, source, 0, 100)
-		time.Sleep(time.Minute)
-		for index := range uint64(firstarrival.MaxBackedUpCount) {
-			resolveArrival(t, source, 1+index, 100)
+		for index := range uint64(pushCount) {
+			resolveArrival(t, source, index*hashMultiplier, int64(100+index))
 		}
 		inventory := require.Value(writeBackup(t.Context(), source, destination, Inventory{Format: inventoryFormat}, newReporter(t)))
-		require.Value(copyEntries(t.Context(), destination, target, inventory.Objects, false, newReporter(t)))
-		require.Equal(t, 100, resolveArrival(t, target, 1, 200))
-		require.Equal(t, 100, resolveArrival(t, target, firstarrival.MaxBackedUpCount, 200))
-		knownbug.Expect(t, "A late resend without timestamps is stored again after a restore", func() error {
-			if arrival := resolveArrival(t, target, 0, 200); arrival != 100 {
-				return fmt.Errorf("the resend has the arrival %d, and the first attempt 100", arrival)
-			}
-			return nil
-		})
+		require.Equal(t, 16, len(inventory.Objects))
+		// The second copy stands for a repeated command.
+		for _, expectedCount := range []int64{pushCount, 0} {
+			reporter := newReporter(t)
+			copied := require.Value(copyEntries(t.Context(), destination, target, inventory.Objects, false, reporter))
+			require.NoError(t, checkUploaded(t.Context(), target, copied, reporter))
+			require.Equal(t, expectedCount, reporter.ObjectCount.Load())
+		}
+		for index := range uint64(pushCount) {
+			require.Equal(t, int64(100+index), resolveArrival(t, target, index*hashMultiplier, 1))
+		}
 	})
+}
+
+func TestRestoreFailsIfTheTargetDropsAnArrival(t *testing.T) {
+	source, destination, target := buckettest.NewMemory(), buckettest.NewMemory(), buckettest.NewMemory()
+	resolveArrival(t, source, 7, 100)
+	inventory := require.Value(writeBackup(t.Context(), source, destination, Inventory{Format: inventoryFormat}, newReporter(t)))
+	target.SetHook(func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
+		if strings.HasSuffix(key, "0007") {
+			return bucket.ErrConditionFailed
+		}
+		return apply()
+	})
+	if _, err := copyEntries(t.Context(), destination, target, inventory.Objects, false, newReporter(t)); err == nil || !strings.Contains(err.Error(), "lacks object") {
+		t.Errorf("the copy has the error %v; expected a missing object", err)
+	}
 }
 
 func TestRestoreCanOmitADamagedArrival(t *testing.T) {

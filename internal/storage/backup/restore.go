@@ -148,7 +148,7 @@ func copyEntries(ctx context.Context, source, target bucket.Bucket, entries []En
 			return nil
 		case isDamage(err) && allowsDamage && strings.HasPrefix(entry.Key, firstarrival.KeyPrefix):
 			omittedKeys.Store(entry.Key, true)
-			reporter.Printf("Warning: %v. A resend of one push without timestamps is stored again.", err)
+			reporter.Printf("Warning: %v. Resends of some pushes without timestamps are stored again.", err)
 			return nil
 		case isDamage(err):
 			return addDamageAdvice(err)

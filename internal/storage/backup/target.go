@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/tenant"
 	"ringlog/internal/version"
 	"ringlog/internal/wait"
+	"ringlog/internal/write/firstarrival"
 )
 
 // This file has the checks and writes of the bucket to which a command copies.
@@ -94,14 +95,16 @@ func createObject(ctx context.Context, store bucket.Bucket, key string, data []b
 type bucketWriter struct {
 	store    bucket.Bucket
 	reporter *Reporter
-	// sizes maps the key of each object that this attempt or an earlier one has copied to its size.
+	// sizes maps the key of each object that this attempt or an earlier one has copied to its size. It lacks the arrivals, which may not fit.
 	sizes sync.Map
+	// packLimiter bounds the uploads of unpackArrivals, whose caller may hold a transfer of another limiter.
+	packLimiter transferLimiter
 }
 
 func openBucketWriter(ctx context.Context, store bucket.Bucket, reporter *Reporter) (*bucketWriter, error) {
-	writer := &bucketWriter{store: store, reporter: reporter}
+	writer := &bucketWriter{store: store, reporter: reporter, packLimiter: newTransferLimiter()}
 	for _, area := range layout.Areas {
-		if !area.IsBackedUp {
+		if !area.IsBackedUp || area.Prefix == firstarrival.KeyPrefix {
 			continue
 		}
 		if err := store.List(ctx, area.Prefix, func(info bucket.ObjectInfo) error {
@@ -123,6 +126,8 @@ func (w *bucketWriter) putObject(ctx context.Context, key string, data []byte) (
 	entry, isFound := w.findObject(key, int64(len(data)))
 	if isFound {
 		return entry, nil
+	} else if firstarrival.IsPackKey(key) {
+		return entry, w.unpackArrivals(ctx, key, data)
 	}
 	if err := createObject(ctx, w.store, key, data); err != nil {
 		return entry, err
@@ -132,7 +137,7 @@ func (w *bucketWriter) putObject(ctx context.Context, key string, data []byte) (
 	return entry, nil
 }
 
-// checkUploaded returns an error unless store has the key of each of entries.
+// checkUploaded returns an error unless store has the key of each of entries. unpackArrivals has checked the packs.
 func checkUploaded(ctx context.Context, store bucket.Bucket, entries []Entry, reporter *Reporter) error {
 	listed, err := openBucketWriter(ctx, store, reporter)
 	if err != nil {
@@ -141,16 +146,19 @@ func checkUploaded(ctx context.Context, store bucket.Bucket, entries []Entry, re
 	for _, entry := range entries {
 		// A store may also refuse a conditional PUT because of a concurrent one that then fails.
 		_, isStored := listed.sizes.Load(entry.Key)
-		if !isStored {
+		if !isStored && !firstarrival.IsPackKey(entry.Key) {
 			if _, isStored, err = bucket.FindObject(ctx, store, entry.Key); err != nil {
 				return err
+			} else if !isStored {
+				return newMissingUploadError(entry.Key)
 			}
-		}
-		if !isStored {
-			return fmt.Errorf("the target lacks object %s after its upload; repeat this command", entry.Key)
 		}
 	}
 	return nil
+}
+
+func newMissingUploadError(key string) error {
+	return fmt.Errorf("the target lacks object %s after its upload; repeat this command", key)
 }
 
 // finishTarget checks that store has the copied entries, and derives the objects that a copy omits.

@@ -68,10 +68,10 @@ var Areas = []Area{
 		FinishRestore: ruler.FinishRestore, FinishSalvage: ruler.FinishRestore,
 	},
 	{Prefix: audit.KeyPrefix, IsBackedUp: true, ListRoots: audit.ListKeys, LoadSnapshot: newDocumentLoader(audit.VerifyObject)},
-	// An arrival is stored before the entries that have it, so it is read after the manifests.
+	// An arrival is stored before the entries that have it, so it is read after the manifests. Package backup builds these roots itself.
 	{
 		Prefix: firstarrival.KeyPrefix, IsBackedUp: true, HasOwnVerification: true, DeleteTenant: firstarrival.DeleteTenant,
-		ListRoots: firstarrival.ListNewestKeys, LoadSnapshot: newDocumentLoader(firstarrival.ReadObject),
+		ListRoots: firstarrival.ListPackKeys,
 	},
 	// The alerts of the rules.
 	{Prefix: "rules/"},

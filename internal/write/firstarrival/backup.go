@@ -2,47 +2,106 @@ package firstarrival
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/envelope"
 )
 
-// MaxBackedUpCount is the number of each tenant's arrivals in a backup or a move. A tenant can have one for each push of its
-// retention, which would not fit in an inventory.
-const MaxBackedUpCount = 10_000
+// A tenant can have one arrival for each push of its retention, which would not fit in the inventory of a backup. So a backup or a
+// move copies packs. A pack has the objects of one tenant whose content hashes begin with the digits that end its key.
+// A cluster's bucket never has a pack.
 
-// ListNewestKeys returns the keys of the last MaxBackedUpCount arrivals of each tenant.
-func ListNewestKeys(ctx context.Context, store bucket.Bucket) (keys []string, _ error) {
-	selectNewest := func(objects []bucket.ObjectInfo) []bucket.ObjectInfo {
-		slices.SortStableFunc(objects, func(a, b bucket.ObjectInfo) int { return b.Modified.Compare(a.Modified) })
-		return objects[:min(len(objects), MaxBackedUpCount)]
-	}
-	objectsByTenant := map[string][]bucket.ObjectInfo{}
+const (
+	packNamePrefix = "pack-"
+	hashDigitCount = 16
+	// MaxMeanPackSize bounds the mean number of objects in the packs of a tenant.
+	MaxMeanPackSize = 8192
+)
+
+var packFormat = envelope.Format{Magic: "RLP", Version: 1}
+
+// PackedObject is an arrival in a pack. Data is not validated, since a corrupt object affects only the resends of one push.
+type PackedObject struct {
+	_ struct{} `cbor:",toarray"`
+	// Name is the last component of the key.
+	Name string
+	Data []byte
+}
+
+func splitKey(key string) (directory, name string) {
+	index := strings.LastIndexByte(key, '/') + 1
+	return key[:index], key[index:]
+}
+
+func isObjectName(name string) bool {
+	return len(name) == hashDigitCount && strings.Trim(name, "0123456789abcdef") == ""
+}
+
+// ListPackKeys returns the keys of packs that cover all arrivals of each tenant that has one.
+func ListPackKeys(ctx context.Context, store bucket.Bucket) (keys []string, _ error) {
+	countsByDirectory := map[string]int{}
 	if err := store.List(ctx, KeyPrefix, func(info bucket.ObjectInfo) error {
-		prefix := info.Key[:strings.LastIndexByte(info.Key, '/')]
-		if objectsByTenant[prefix] = append(objectsByTenant[prefix], info); len(objectsByTenant[prefix]) >= 2*MaxBackedUpCount {
-			objectsByTenant[prefix] = selectNewest(objectsByTenant[prefix])
-		}
+		directory, _ := splitKey(info.Key)
+		countsByDirectory[directory]++
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	for _, objects := range objectsByTenant {
-		for _, info := range selectNewest(objects) {
-			keys = append(keys, info.Key)
+	for directory, count := range countsByDirectory {
+		digitCount := 0
+		for count>>(4*digitCount) > MaxMeanPackSize {
+			digitCount++
+		}
+		for index := range 1 << (4 * digitCount) {
+			keys = append(keys, directory+packNamePrefix+fmt.Sprintf("%0*x", digitCount, index)[:digitCount])
 		}
 	}
 	slices.Sort(keys)
 	return keys, nil
 }
 
-// ReadObject reads key for a backup. It accepts an object that has expired since its listing, and a corrupt one, which affects
-// only the resends of one push.
-func ReadObject(ctx context.Context, store bucket.Bucket, key string) error {
-	if _, _, err := store.Get(ctx, key, ""); !errors.Is(err, bucket.ErrNotFound) {
-		return err
+// IsPackKey reports whether key has the form of a result of ListPackKeys.
+func IsPackKey(key string) bool {
+	directory, name := splitKey(key)
+	return strings.HasPrefix(directory, KeyPrefix) && strings.HasPrefix(name, packNamePrefix)
+}
+
+// FormatPackedKey returns the key of the object name of the pack packKey.
+func FormatPackedKey(packKey, name string) string {
+	directory, _ := splitKey(packKey)
+	return directory + name
+}
+
+// ListPackedNames returns the sorted names of the objects in store that belong in the pack packKey.
+func ListPackedNames(ctx context.Context, store bucket.Bucket, packKey string) (names []string, _ error) {
+	directory, packName := splitKey(packKey)
+	err := store.List(ctx, directory+strings.TrimPrefix(packName, packNamePrefix), func(info bucket.ObjectInfo) error {
+		if name := strings.TrimPrefix(info.Key, directory); isObjectName(name) {
+			names = append(names, name)
+		}
+		return nil
+	})
+	return names, err
+}
+
+// EncodePack returns the content of a pack.
+func EncodePack(objects []PackedObject) ([]byte, error) {
+	return document.EncodeCBOR(packFormat, objects)
+}
+
+// DecodePack inverts EncodePack.
+func DecodePack(data []byte) (objects []PackedObject, _ error) {
+	if err := document.DecodeCBOR(packFormat, data, &objects); err != nil {
+		return nil, err
 	}
-	return nil
+	for _, object := range objects {
+		if !isObjectName(object.Name) {
+			return nil, fmt.Errorf("%w: the name %.40q is not a content hash", document.ErrCorrupt, object.Name)
+		}
+	}
+	return objects, nil
 }

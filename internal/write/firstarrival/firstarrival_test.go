@@ -101,4 +101,7 @@ func TestStoredArrivalIsPartOfTheFormat(t *testing.T) {
 	data, _, err := memory.Get(t.Context(), "arrivals/acme/0000000000000007", "")
 	require.NoError(t, err)
 	goldentest.RequireBytes(t, "arrival-v1.bin", data)
+	pack := require.Value(EncodePack([]PackedObject{{Name: "0000000000000007", Data: data}}))
+	goldentest.RequireBytes(t, "pack-v1.bin", pack)
+	require.Equal(t, string(data), string(require.Value(DecodePack(pack))[0].Data))
 }

@@ -4,12 +4,10 @@
 
 **Cause.** Backups and moves omitted the objects with the time of each such push's first attempt. The resend got a new time, and so a new identity.
 
-**Fix.** They copy each tenant's newest 10,000, after the manifests. Those include the pushes that were in progress at the stop or the backup, which are the
-ones that a client resends. `--allow-damage` omits a damaged one.
+**Fix.** They copy all of these objects, after the manifests. A first fix copied each tenant's newest 10,000, since 10 such pushes a second give 26 million objects in 30 days, and a command holds
+the inventory in memory. The inventory now lists packs of some thousand objects, by the first digits of their hashes, and a restore unpacks them. `--allow-damage` omits a damaged pack.
 
-**Cost.** A listing of all these objects, and up to 10,000 small reads and inventory entries for each tenant that sends keys without timestamps.
+**Cost.** Only for tenants that send keys without timestamps: each backup lists their objects twice and reads all, and a restore or a move writes all, 32 at once. By calculation,
+that takes 10 minutes for each million at 20 ms a request, during which a moving cluster is stopped.
 
-**Left.** An older push is stored again. Copying all would work, but 10 such pushes a second give 26 million objects in 30 days, and a command holds the
-inventory in memory. A complete fix needs a format that packs them.
-
-**Tests.** `TestResendAfterAMoveGetsTheFirstArrival`, `TestRestoreCanOmitADamagedArrival`, and `TestResendAfterARestoreGetsTheFirstArrival`, which ends with the expected failure.
+**Tests.** `TestResendAfterAMoveGetsTheFirstArrival`, `TestResendAfterARestoreGetsTheFirstArrival`, `TestRestoreFailsIfTheTargetDropsAnArrival` and `TestRestoreCanOmitADamagedArrival`.

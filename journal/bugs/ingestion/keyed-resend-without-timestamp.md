@@ -16,5 +16,10 @@ validates it like any timestamp. The objects last for the tenant's retention. Th
 **Cost.** Only for pushes with a key and an entry without a timestamp: a PUT, a second decoding, and 503 while the bucket is unreachable. A review found [two more costs](keyed-pushes-delayed-other-tenants.md).
 A client that sends one constant key now has its equal pushes without timestamps stored once, as those with timestamps are. Backups and moves [first omitted the objects](../backup/restore-forgot-first-arrivals.md).
 
+**Why the bucket is needed.** Take a push P that arrives during an outage. In one history it is new. In the other it was acknowledged and flushed days ago, and the bucket has its only record.
+A 204 makes its line searchable at the current time, which the second history forbids (I1), and a 503 is this bug. So the nodes must tell the histories apart without the bucket, for any of the
+pushes of a retention. That takes at least a bit for each push, even with a filter that refuses half of the new ones. No fix exists in which a node's state is bounded whatever the retention.
+One without that bound would load all arrivals before a node is ready, and have the replicas agree on each new one. It was not attempted.
+
 **Tests.** `TestI1KeyedPushWithoutTimestampsIsStoredOnce`, `TestI1ConcurrentAttemptsGetOneArrival`, `TestFirstArrivalIsTheTimeOfEntriesWithoutOne`.
 `TestKeyedPushWithoutTimestampsIsAcceptedWithoutTheBucket` is expected to fail.
