@@ -74,6 +74,21 @@ func (c *cursor) startBlock() bool {
 	return c.startSpan()
 }
 
+// releaseKeys frees the key table of the block that was just started, whose only selected stream has key. It decodes the
+// whole block first, so that it can also free the fetched frames, which hold the encoded keys.
+func (c *cursor) releaseKeys(key model.StreamKey) error {
+	b := c.block
+	if err := b.Load(PartIdentity | bodyParts); err != nil {
+		return err
+	}
+	b.keys, b.keyBytes = keyTable{streamCount: b.keys.streamCount}, nil
+	b.builtKeys[c.rows.Stream], c.key = key, key
+	if section, isSection := c.source.(*SectionSource); isSection {
+		section.close()
+	}
+	return nil
+}
+
 // startSpan moves to the next span of the open block, and reports whether there is one.
 func (c *cursor) startSpan() bool {
 	if len(c.spans) == 0 {

@@ -220,6 +220,12 @@ func (it *Iterator) seekBlock(c *cursor, mustOpen bool) error {
 			return err
 		}
 		if c.startBlock() {
+			// The margin is for what a block retains without its keys.
+			if options := &it.scanner.options; options.HasOneKey && it.keyBytes+b.getKeyMemoryBytes() > options.MaxKeyBytes*7/8 {
+				if err := c.releaseKeys(options.KeyRange.From); err != nil {
+					return err
+				}
+			}
 			return it.setKeyBytes(c, b.getKeyMemoryBytes())
 		}
 		c.block = nil

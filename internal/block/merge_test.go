@@ -56,6 +56,22 @@ func TestMergeEqualsNaiveMerge(t *testing.T) {
 	})
 }
 
+func TestMergeOfOneStreamThatReleasesItsKeysEqualsNaiveMerge(t *testing.T) {
+	forEachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
+		sources, runs := generateSources(t, random, scanAll)
+		if len(runs) == 0 {
+			return
+		}
+		key, options := pick(random, runs...).Key, generateScanOptions(t, random)
+		// Without a MaxKeyBytes, each block releases its keys.
+		options.KeyRange, options.HasOneKey = KeyRange{From: key, To: append(slices.Clip(key), 0)}, true
+		expected, _ := mergeNaively(runs, options)
+		actual, _, err := collectEntries(sources, options)
+		require.NoError(t, err)
+		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
+	})
+}
+
 func TestMergeWithSkippedFieldsIsExact(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	forEachSeed(t, 500, func(t *testing.T, random *rand.Rand) {

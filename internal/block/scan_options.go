@@ -60,6 +60,8 @@ type ScanOptions struct {
 	UsesCachedMatches bool
 	// MaxKeyBytes, if positive, is the limit on Iterator.GetKeyBytes in a Merge of more than MinMergeSources sources.
 	MaxKeyBytes int64
+	// HasOneKey means that KeyRange holds only its From. A Merge near MaxKeyBytes then releases the keys of the blocks that it opens.
+	HasOneKey bool
 	// OnDuplicate, if not nil, is called with each copy that Merge drops.
 	OnDuplicate func(key model.StreamKey, entry *model.Entry)
 }

@@ -162,7 +162,11 @@ func (it *Iterator) recordTieBlock(c *cursor, b *Rows) (isLast bool, _ error) {
 func (it *Iterator) visitTies(b *Rows, visit func(row uint32) error) (hasLaterRow bool, _ error) {
 	var key []byte
 	for _, span := range b.Spans {
-		key = b.keys.appendKey(key[:0], int(span.Stream))
+		if it.scanner.options.HasOneKey {
+			key = it.run.Key // The block may have released its keys.
+		} else {
+			key = b.keys.appendKey(key[:0], int(span.Stream))
+		}
 		if order := bytes.Compare(key, it.run.Key); order > 0 {
 			return true, nil
 		} else if order < 0 {

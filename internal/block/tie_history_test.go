@@ -90,8 +90,11 @@ func TestFilteredMergeOfManyTiesEqualsReference(t *testing.T) {
 			sources = append(sources, object.newSource(object.index.SelectBlocks(options), 8<<10))
 		}
 		expected, _ := mergeNaively(allRuns, options)
-		actual, _, err := collectEntries(sources, options)
-		require.NoError(t, err)
-		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
+		options.KeyRange = KeyRange{From: allRuns[0].Key, To: append(slices.Clip(allRuns[0].Key), 0)}
+		for _, options.HasOneKey = range []bool{false, true} {
+			actual, _, err := collectEntries(sources, options)
+			require.NoError(t, err)
+			requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
+		}
 	})
 }

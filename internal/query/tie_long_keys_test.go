@@ -6,11 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/slowtest"
-	"ringlog/internal/status"
 )
 
 func newLongKey(number int) model.StreamKey {
@@ -126,26 +124,22 @@ func TestPagesOfAlternatingStreamsWithLongKeysFitInMemory(t *testing.T) {
 	}
 }
 
-func TestMergeOfTiesRefusesOpenBlocksBeyondItsMemory(t *testing.T) {
+func TestTiesAreMergedFromBlocksWhoseOtherKeysExceedTheMemory(t *testing.T) {
 	const objectCount, skip = 20, 5
 	c := newSmallCluster(t)
-	// The first stream has a line in each object, in a block with 8 long keys.
-	for object := range objectCount {
+	// Each stream has a line in each object, in a block with 8 long keys. Each line also has a later copy in another object.
+	for object := range 2 * objectCount {
 		var runs []model.Run
 		for number := range 8 {
-			entry := model.Entry{Timestamp: testStart, Arrival: int64(object), Line: fmt.Appendf(nil, "%d", object)}
-			runs = append(runs, model.Run{Key: newLongKey(number), Entries: []model.Entry{entry}})
+			line := fmt.Appendf(nil, "%d", number*objectCount+object%objectCount)
+			runs = append(runs, model.Run{Key: newLongKey(number), Entries: []model.Entry{{Timestamp: testStart, Arrival: int64(object), Line: line}}})
 		}
 		c.pushRuns(0, runs...)
 		c.flushPartition(0, 0)
 	}
-	if err := c.querySkippedTie(logs.Forward, skip, skip); status.GetCode(err) != status.InvalidArgument || !strings.Contains(err.Error(), "stream labels") {
-		t.Errorf("the query returned %v, expected status 400 for its stream labels", err)
-	}
-	knownbug.Expect(t, "Paging through ties with long labels can get 400", func() error { return c.querySkippedTie(logs.Forward, skip, skip) })
-	c.publishPartition(0)
-	c.compactAll()
-	if err := c.querySkippedTie(logs.Forward, skip, skip); err != nil {
-		t.Errorf("after a compaction: %v", err)
+	for direction, expectedNumber := range map[logs.Direction]int{logs.Forward: skip, logs.Backward: 8*objectCount - 1 - skip} {
+		if err := c.querySkippedTie(direction, skip, expectedNumber); err != nil {
+			t.Errorf("direction %v: %v", direction, err)
+		}
 	}
 }

@@ -23,7 +23,7 @@ type MergeVisitor func(sources []block.Source, options block.ScanOptions) error
 // that is its From. It fails with status.InvalidArgument if the open blocks exceed the limit on their keys or lines, or with
 // status.Unavailable if there are also records, which a flush combines.
 func (t *Task) VisitStreamSources(ctx context.Context, options block.ScanOptions, records [][]byte, visit MergeVisitor) error {
-	options.MaxKeyBytes = t.GetMaxResultBytes()
+	options.MaxKeyBytes, options.HasOneKey = t.GetMaxResultBytes(), true
 	sections, err := t.selectBlocks(ctx, options, func(index *block.Index, blocks []block.Info) error {
 		if sumExcessKeyBytes(index) > 0 {
 			releaseLongKeys(blocks, options.KeyRange.From)

@@ -13,11 +13,12 @@ the current key range, and halves that at a first or last key of a block. If the
 block allocates memory only for its selected keys, which are those that the merge counts. The query above now gets 400 in under 2 s,
 at a peak of 201 MiB.
 
-**Test.** `TestMergeOfTiesRefusesOpenBlocksBeyondItsMemory` and `TestMergeCountsTheKeyMemoryOfPartlySelectedBlocks`.
-`TestTiesWithLongKeysKeepTheirOrderAcrossKeyRanges` needs the halving, and checks the order.
+**Test.** `TestMergeCountsTheKeyMemoryOfPartlySelectedBlocks`.
 
 **Cost.** A query whose open blocks have more keys than 15% of the memory limit is slower or refused, even if the node had the memory to spare.
 
-**Still open.** The 400, which the first test marks as an expected failure. Cuts between the inner keys of blocks would avoid it, but each
-range decodes every block that spans it: by estimate, hundreds of ranges and 720 MB for each in this case. A merge of few sources at a
-time needs temporary files, which queries do not have.
+**The 400 was fixed later.** Since cursors replaced `skip`, such a merge has one stream, so its open blocks need none of their keys. From 7/8 of the limit on, it decodes each block that it opens,
+and frees its key table and fetched frames. The decoded lines still count toward their own limit. `TestTiesAreMergedFromBlocksWhoseOtherKeysExceedTheMemory` got the 400 before, and
+`TestMergeOfOneStreamThatReleasesItsKeysEqualsNaiveMerge` checks the entries.
+
+**Left.** The unflushed pushes of one stream and timestamp each travel to the merge with their key, and get 503 beyond half of the limit, until their flush.

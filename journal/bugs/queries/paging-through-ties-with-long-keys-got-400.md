@@ -16,4 +16,4 @@ halves the range of keys, and merges the halves one after the other. Keys outsid
 
 **Cost.** A merge hashes two keys for each selected block of an object with long keys. It reads a block once for each range that it overlaps.
 
-**Still open.** Streams that alternate between many objects [can still get 400](../memory/paging-through-interleaved-long-keys-exceeded-memory.md).
+Streams that alternate between many objects [needed another fix](../memory/paging-through-interleaved-long-keys-exceeded-memory.md).
