@@ -51,15 +51,9 @@ func (s *services) runLoadMonitor(ctx context.Context) error {
 	return s.loadMonitor.Run(ctx)
 }
 
-// isBackpressureEnabled turns on admission.Backpressure. At 1.5 times the capacity of three nodes, that answers 94% of the searches
-// instead of 34%, for a quarter of the accepted lines. It is off because on six nodes that searches had filled, it refused a hundred
-// times as many pushes, and no search gained. Turn it on once the scenario long-burst shows no such refusals. See
-// journal/decisions/overload-by-a-burst.md.
-const isBackpressureEnabled = false
-
 // updateBackpressure tells the distributor how busy the node is, and how far its replicas are behind, until ctx ends.
 func (s *services) updateBackpressure(ctx context.Context) error {
-	for isBackpressureEnabled && s.ingester != nil && wait.Sleep(ctx, admission.UpdateInterval) {
+	for s.ingester != nil && wait.Sleep(ctx, admission.UpdateInterval) {
 		saturation, searchShare := s.loadMonitor.GetSaturation()
 		load := admission.Load{
 			Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation(),
