@@ -190,7 +190,7 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 	changeCount, err := g.store.loadChange(ctx, func(object storedAlerts, etag bucket.ETag, isFirstRead bool) {
 		if object.Time.After(g.state.copyTime) {
 			g.adoptAlerts(object)
-		} else if object.Time.IsZero() && !isFirstRead {
+		} else if object.Time.IsZero() && etag != g.state.initialETag && (!isFirstRead || g.state.initialETag != "") {
 			// The group was deleted and created again.
 			g.state = groupState{time: g.state.time}
 			g.setAlerts(nil, g.state.time)

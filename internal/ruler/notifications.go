@@ -271,7 +271,7 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 	if state.isUnverified || isOld || mayHaveRecovered {
 		hasReadStore = s.store.detectChange(ctx, changeDetectionTimeout) == nil
 	}
-	if isOld || state.mayLackUnsavedAlerts() {
+	if isOld || state.mayLackUnsavedAlerts() || s.isAwaitingRules.Load() {
 		s.fetchOwnCopy(ctx)
 	}
 	switch {

@@ -262,7 +262,7 @@ func TestFormatsMatchGoldenFiles(t *testing.T) {
 	goldentest.RequireMessage[copyRequest](t, "copy-request.cbor")
 	goldentest.RequireMessage[encodedCopy](t, "copy.cbor")
 	copied := groupCopy{"shop", runner.group, storedAlerts{runner.state.time, runner.state.alerts}, startTime, "etag", nil}
-	goldentest.RequireCodec(t, "v2.copy", tenantCopy{"deletion", 1, []groupCopy{copied}},
+	goldentest.RequireCodec(t, "v2.copy", tenantCopy{DeletionID: "deletion", RulesVersion: 1, Groups: []groupCopy{copied}},
 		func(value tenantCopy) ([]byte, error) { return json.Marshal(value) },
 		func(data []byte) (value tenantCopy, _ error) { return value, json.Unmarshal(data, &value) })
 }

@@ -22,7 +22,8 @@ import (
 
 // Each candidate that does not evaluate a tenant holds a copy of the evaluator's rules and alerts. A takeover uses the rules if
 // it cannot read the bucket, and the alerts if they are later than the stored ones. An evaluator fetches copies too, if another one may
-// have replaced it for a while without storing its alerts, and uses their rules if those are later than its own.
+// have replaced it for a while without storing its alerts, and uses their rules if those are later than its own. A candidate
+// reads each announced edit itself, so an evaluator that cannot read the edit gets it from that candidate.
 
 var copyFeature = version.Feature{Name: "copies of rules and alerts on the other candidates", Version: 2}
 
@@ -45,6 +46,8 @@ type copyRequest struct {
 	KnownDigests map[string]uint64 `cbor:"1,keyasint"`
 	// IncludesHeld also asks for the copies that the node holds. The caller may have been their evaluator before a restart.
 	IncludesHeld bool `cbor:"2,keyasint,omitempty"`
+	// RunningVersions has the version of the rules of each tenant that the caller evaluates. It asks for the held copies with later ones.
+	RunningVersions map[string]uint64 `cbor:"3,keyasint,omitempty" since:"2"`
 }
 
 // encodedCopy is the state of one tenant on its evaluator.
@@ -52,6 +55,10 @@ type encodedCopy struct {
 	Digest uint64 `cbor:"1,keyasint"`
 	// Data is a tenantCopy as JSON in snappy's block format. It is nil if the caller has Digest.
 	Data []byte `cbor:"2,keyasint,omitempty"`
+	// RulesVersion is that of the tenantCopy.
+	RulesVersion uint64 `cbor:"3,keyasint,omitempty" since:"2"`
+	// IsRulesOnly marks a held copy that answers RunningVersions. Its alerts may be an earlier state of the caller.
+	IsRulesOnly bool `cbor:"4,keyasint,omitempty" since:"2"`
 }
 
 type tenantCopy struct {
@@ -59,6 +66,8 @@ type tenantCopy struct {
 	// RulesVersion is a version of the document that is not later than Groups.
 	RulesVersion uint64      `json:"rules_version"`
 	Groups       []groupCopy `json:"groups"`
+	// isRulesOnly is encodedCopy.IsRulesOnly. Only a group that the receiver does not run takes in the alerts of such a copy.
+	isRulesOnly bool
 }
 
 type groupCopy struct {
@@ -100,8 +109,10 @@ func (r *Ruler) serveCopies(ctx context.Context, request copyRequest) (map[strin
 	for tenant, knownDigest := range request.KnownDigests {
 		runner := (*r.runners.Load())[tenant]
 		if runner == nil || runner.getGroups() == nil || runner.hasOtherOwner() || r.hasHandedOver() {
-			if held := r.getHeldCopy(tenant); request.IncludesHeld && held.Data != nil {
-				copies[tenant] = held
+			held, runningVersion := r.getHeldCopy(tenant), request.RunningVersions[tenant]
+			held.IsRulesOnly = runningVersion > 0 && held.RulesVersion > runningVersion && size < maxCopyResponseBytes
+			if held.Data != nil && (request.IncludesHeld || held.IsRulesOnly) {
+				copies[tenant], size = held, size+len(held.Data)
 			}
 			continue
 		}
@@ -114,7 +125,7 @@ func (r *Ruler) serveCopies(ctx context.Context, request copyRequest) (map[strin
 
 func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAddData bool) (encoded encodedCopy, isComplete bool) {
 	groups, rulesVersion := map[*groupRunner]groupCopy{}, t.runningVersion.Load()
-	encoded.Digest = rulesVersion
+	encoded.Digest, encoded.RulesVersion = rulesVersion, rulesVersion
 	for _, runner := range t.getGroups() {
 		evaluated := runner.store.evaluated.Load()
 		if evaluated == nil {
@@ -210,9 +221,15 @@ func (r *Ruler) updateHeldCopies(received map[string]encodedCopy) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for tenant, encoded := range received {
-		if held := h.byTenant[tenant]; encoded.Data != nil {
+		switch held := h.byTenant[tenant]; {
+		case encoded.IsRulesOnly:
+		case held.Data != nil && held.RulesVersion > encoded.RulesVersion:
+			// The sender has missed an edit. The digest keeps it from sending the same copy again.
+			held.Digest = encoded.Digest
+			h.byTenant[tenant] = held
+		case encoded.Data != nil:
 			h.byTenant[tenant] = heldCopy{encoded, time.Now()}
-		} else if held.Digest == encoded.Digest {
+		case held.Digest == encoded.Digest:
 			h.byTenant[tenant] = heldCopy{held.encodedCopy, time.Now()}
 		}
 	}
@@ -256,12 +273,26 @@ func (r *Ruler) updateHeldRules(ctx context.Context, tenant string) {
 	updated := tenantCopy{DeletionID: deletionID, RulesVersion: current.Version}
 	for namespace, groups := range current.Value {
 		for _, group := range groups {
-			item := cmp.Or(previous.findGroup(groupID{namespace, group.Name}), &groupCopy{Namespace: namespace})
+			id := groupID{namespace, group.Name}
+			item := previous.findGroup(id)
+			if item == nil {
+				item = &groupCopy{Namespace: namespace, InitialETag: r.readInitialETag(ctx, formatAlertsKey(tenant, id))}
+			}
 			item.Group = group
 			updated.Groups = append(updated.Groups, *item)
 		}
 	}
-	r.updateHeldCopies(map[string]encodedCopy{tenant: {held.Digest, updated.encode()}})
+	r.updateHeldCopies(map[string]encodedCopy{tenant: {Digest: held.Digest, Data: updated.encode(), RulesVersion: current.Version}})
+}
+
+// readInitialETag returns "" unless the object at key is that of resetAlerts, and can be read.
+func (r *Ruler) readInitialETag(ctx context.Context, key string) bucket.ETag {
+	if data, etag, err := r.config.Bucket.Get(ctx, key, ""); err == nil {
+		if object, _, err := alertsCodec.Decode(data); err == nil && object.Time.IsZero() {
+			return etag
+		}
+	}
+	return ""
 }
 
 // followCopies polls the other candidates until ctx ends.
@@ -278,7 +309,7 @@ func (r *Ruler) followCopies(ctx context.Context) {
 		r.updateHeldCopies(nil)
 		tenantsByPeer := map[model.Peer][]string{}
 		for tenant, peers := range position.others {
-			if r.isActive(tenant) && (!canReadBucket || (*r.runners.Load())[tenant] == nil) {
+			if runner := (*r.runners.Load())[tenant]; r.isActive(tenant) && (!canReadBucket || runner == nil || runner.isAwaitingRules.Load()) {
 				for _, peer := range peers {
 					tenantsByPeer[peer] = append(tenantsByPeer[peer], tenant)
 				}
@@ -306,17 +337,20 @@ func (r *Ruler) fetchCopies(ctx context.Context, tenantsByPeer map[model.Peer][]
 	peers := slices.Collect(maps.Keys(tenantsByPeer))
 	// The copies of a peer that fails stay as they are.
 	_ = parallel.Runner{}.RunTasks(len(peers), maxParallelRequests, func(index int) error {
-		knownDigests := map[string]uint64{}
+		request := copyRequest{KnownDigests: map[string]uint64{}, IncludesHeld: includesHeld, RunningVersions: map[string]uint64{}}
 		for _, tenant := range tenantsByPeer[peers[index]] {
-			knownDigests[tenant] = r.getHeldCopy(tenant).Digest
+			request.KnownDigests[tenant] = r.getHeldCopy(tenant).Digest
+			if runner := (*r.runners.Load())[tenant]; runner != nil && !includesHeld {
+				request.RunningVersions[tenant] = runner.runningVersion.Load()
+			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		received, err := r.requestCopies(ctx, peers[index], copyRequest{knownDigests, includesHeld})
+		received, err := r.requestCopies(ctx, peers[index], request)
 		// A concurrent call that finds the digest held relies on the groups having the copy.
 		for tenant, encoded := range received {
 			if runner := (*r.runners.Load())[tenant]; runner != nil && encoded.Data != nil {
-				runner.offerCopy(encoded.Data)
+				runner.offerCopy(encoded)
 			}
 		}
 		if len(received) > 0 {
@@ -326,17 +360,20 @@ func (r *Ruler) fetchCopies(ctx context.Context, tenantsByPeer map[model.Peer][]
 	})
 }
 
-// offerCopy passes data to the groups or, if it has later rules, to run.
-func (t *tenantRunner) offerCopy(data []byte) {
-	switch decoded, isValid := decodeCopy(data, t.deletionID); {
+// offerCopy passes encoded to the groups or, if it has later rules, to run.
+func (t *tenantRunner) offerCopy(encoded encodedCopy) {
+	decoded, isValid := decodeCopy(encoded.Data, t.deletionID)
+	switch decoded.isRulesOnly = encoded.IsRulesOnly; {
 	case !isValid || t.getGroups() == nil:
 	case decoded.RulesVersion <= t.runningVersion.Load():
 		t.offerAlerts(decoded)
-	case t.laterCopy.Swap(&decoded) == nil:
+	case t.laterCopy.CompareAndSwap(nil, &decoded):
 		// The read in progress may hang.
 		(*t.cancelRead.Load())()
 		t.reloadSignal.Notify()
-	default:
+	case !decoded.isRulesOnly:
+		// A copy with only rules is fetched again if it is still later.
+		t.laterCopy.Store(&decoded)
 		t.reloadSignal.Notify()
 	}
 }
@@ -344,7 +381,7 @@ func (t *tenantRunner) offerCopy(data []byte) {
 // offerAlerts makes each group in decoded load its alerts again.
 func (t *tenantRunner) offerAlerts(decoded tenantCopy) {
 	for id, runner := range t.getGroups() {
-		if copied := decoded.findGroup(id); copied != nil {
+		if copied := decoded.findGroup(id); copied != nil && !decoded.isRulesOnly {
 			runner.store.copied.Store(copied)
 			runner.store.changeCount.Add(1)
 			runner.changeSignal.Notify()
@@ -358,6 +395,12 @@ func (g *groupRunner) isFromEarlierGroup(copied *groupCopy) bool {
 	return known != nil && known.etag == g.state.initialETag && known.etag != "" && known.etag != copied.InitialETag
 }
 
+// isReplacedBy reports whether copied, which has later rules and may be nil, is of a group that was created again with the name of g.
+func (g *groupRunner) isReplacedBy(copied *groupCopy) bool {
+	evaluated := g.store.evaluated.Load()
+	return copied != nil && copied.InitialETag != "" && evaluated != nil && evaluated.initialETag != copied.InitialETag
+}
+
 // adoptCopy ignores an object that is older than one which the state has taken in, or than the alerts that a failed query has kept.
 func (g *groupRunner) adoptCopy(copied *groupCopy) {
 	object := copied.Alerts
@@ -368,7 +411,7 @@ func (g *groupRunner) adoptCopy(copied *groupCopy) {
 	isLater := object.Time.After(g.state.adoptedTime) && (object.Time.After(g.state.evaluatedTime) || !g.state.hasFailedQuery)
 	if isLater && (g.state.mayLackUnsavedAlerts() || object.Time.After(g.getFollowingTime(g.state.time))) {
 		g.adoptAlerts(object)
-		g.state.copyTime = object.Time
+		g.state.copyTime, g.state.initialETag = object.Time, cmp.Or(copied.InitialETag, g.state.initialETag)
 	}
 	g.adoptResolutions(copied)
 }

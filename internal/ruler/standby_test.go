@@ -116,9 +116,9 @@ func TestTakeoverDuringAnOutageRunsNoDeletedGroup(t *testing.T) {
 func TestCopiesBeyondTheQuotaLoseTheLargest(t *testing.T) {
 	r := newTestEvaluator(t).ruler
 	capacity := (*memory.Manager)(nil).GetBudgetBytes() / copyQuotaDivisor
-	r.updateHeldCopies(map[string]encodedCopy{"large": {1, make([]byte, capacity)}})
-	r.updateHeldCopies(map[string]encodedCopy{"small": {2, []byte("rules")}})
-	require.Equal(t, []encodedCopy{{Digest: 1}, {2, []byte("rules")}}, []encodedCopy{r.getHeldCopy("large"), r.getHeldCopy("small")})
+	r.updateHeldCopies(map[string]encodedCopy{"large": {Digest: 1, Data: make([]byte, capacity)}})
+	r.updateHeldCopies(map[string]encodedCopy{"small": {Digest: 2, Data: []byte("rules")}})
+	require.Equal(t, []encodedCopy{{Digest: 1}, {Digest: 2, Data: []byte("rules")}}, []encodedCopy{r.getHeldCopy("large"), r.getHeldCopy("small")})
 }
 
 // listAlertNames returns the distinct names of the firing alerts that were received after startTime.
@@ -213,7 +213,89 @@ func TestCopyOfAnotherOwnerOfTheTenantIsIgnored(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
 	for deletionID, expected := range map[string]bool{runner.deletionID: true, "another": false} {
-		e.ruler.updateHeldCopies(map[string]encodedCopy{runner.tenant: {1, tenantCopy{DeletionID: deletionID}.encode()}})
+		e.ruler.updateHeldCopies(map[string]encodedCopy{runner.tenant: {Digest: 1, Data: tenantCopy{DeletionID: deletionID}.encode()}})
 		require.Equal(t, expected, runner.decodeHeldCopy() != nil)
 	}
+}
+
+// pauseEvaluatorUntilOutage makes the changes in a pause that is too short for a takeover, and that ends in an outage of the bucket.
+func (c *testCluster) pauseEvaluatorUntilOutage(changes ...func()) {
+	c.nodes[0].pause.set(true)
+	var tasks sync.WaitGroup
+	for _, change := range changes {
+		tasks.Go(change)
+		time.Sleep(500 * time.Millisecond)
+	}
+	c.setOutage(true)
+	c.nodes[0].pause.set(false)
+	tasks.Wait()
+}
+
+func TestEvaluatorThatResumesBeforeATakeoverInAnOutageRunsTheEditedRules(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newTestGroup(0)
+		c.storeGroup(group)
+		time.Sleep(time.Minute)
+		group.Rules[0].Alert = "Later"
+		c.pauseEvaluatorUntilOutage(func() { c.storeGroup(group) })
+		resumeTime := time.Now()
+		time.Sleep(alertLifetime)
+		require.Equal(c.t, []string{"Later"}, c.listAlertNames(resumeTime.Add(assignmentInterval)))
+	})
+}
+
+func TestGroupThatIsCreatedAgainDuringAPauseHasItsOwnPendingPeriod(t *testing.T) {
+	for _, hasTakeover := range []bool{false, true} {
+		runCluster(t, listOnePod, func(c *testCluster) {
+			group := newTestGroup(0)
+			c.storeGroup(group)
+			time.Sleep(time.Minute)
+			group.Rules[0].For = prometheusmodel.Duration(2 * time.Minute)
+			group.Rules[0].Annotations = map[string]string{"group": "later"}
+			if hasTakeover {
+				c.nodes[0].pause.set(true)
+				time.Sleep(takeoverTimeout)
+			}
+			creationTime := time.Now()
+			c.pauseEvaluatorUntilOutage(
+				func() { require.NoError(c.t, c.nodes[2].ruler.Load().deleteGroups(c.t.Context(), "acme", "shop", "")) },
+				func() { c.storeGroup(group) })
+			time.Sleep(alertLifetime)
+			recoveryTime := time.Now()
+			c.setOutage(false)
+			time.Sleep(2 * alertLifetime)
+			received := slices.DeleteFunc(c.listNotifications("first.invalid"), func(item receivedNotification) bool { return len(item.Annotations) == 0 })
+			require.Equal(c.t, true, len(received) > 0 && received[0].time.Before(recoveryTime))
+			require.Equal(c.t, true, received[0].time.Sub(creationTime) >= 2*time.Minute-testInterval)
+			require.Equal(c.t, received[0].StartsAt, received[len(received)-1].StartsAt)
+			c.requireResends(received[0].time, resendInterval+takeoverTimeout)
+		})
+	}
+}
+
+func TestFirstAlertOfAnAnnouncedGroupSurvivesAHandbackAfterAnOutage(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		c.storeGroup(Group{Name: "other", Rules: newTestGroup(0).Rules[1:]})
+		time.Sleep(time.Minute)
+		group := newTestGroup(0)
+		group.Rules[0].For = prometheusmodel.Duration(2 * time.Minute)
+		c.nodes[0].stop()
+		var edit sync.WaitGroup
+		defer edit.Wait()
+		edit.Go(func() { c.storeGroup(group) })
+		time.Sleep(500 * time.Millisecond)
+		c.setOutage(true)
+		time.Sleep(alertLifetime)
+		c.nodes[0].bucketLoss.set(false)
+		c.nodes[0].start()
+		time.Sleep(2 * alertLifetime)
+		c.requireUnexpiredAlert("a")
+	})
+}
+
+func TestHeldCopyIsNotReplacedByOneWithEarlierRules(t *testing.T) {
+	r := newTestEvaluator(t).ruler
+	r.updateHeldCopies(map[string]encodedCopy{"acme": {Digest: 1, Data: []byte("later"), RulesVersion: 2}})
+	r.updateHeldCopies(map[string]encodedCopy{"acme": {Digest: 2, Data: []byte("earlier"), RulesVersion: 1}})
+	require.Equal(t, encodedCopy{Digest: 2, Data: []byte("later"), RulesVersion: 2}, r.getHeldCopy("acme"))
 }

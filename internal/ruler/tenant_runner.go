@@ -49,6 +49,8 @@ type tenantRunner struct {
 	runningVersion atomic.Uint64
 	// laterCopy is a copy with later rules than runningVersion, until run has applied it or read the rules. It may be nil.
 	laterCopy atomic.Pointer[tenantCopy]
+	// isAwaitingRules is set from the start of a read of the rules until one has succeeded. Another candidate may have an edit meanwhile.
+	isAwaitingRules atomic.Bool
 	// cancelRead ends the read of the rules that is in progress.
 	cancelRead atomic.Pointer[context.CancelFunc]
 	// nextRead is closed when a read of the rules that has not started yet has failed or is applied.
@@ -145,6 +147,7 @@ func (t *tenantRunner) run(ctx context.Context) {
 	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, t.reloadSignal); {
 		done, invalidationCount := *t.nextRead.Swap(new(make(chan struct{}))), t.invalidationCount.Load()
 		readTime := time.Now()
+		t.isAwaitingRules.Store(true)
 		current, copied, err := t.readRulesAndCopy(ctx, known)
 		var removedKeys []string
 		if err == nil {
@@ -170,6 +173,7 @@ func (t *tenantRunner) run(ctx context.Context) {
 		}
 		if err == nil || document.IsDamage(err) {
 			t.verifiedCount.Store(invalidationCount)
+			t.isAwaitingRules.Store(false)
 		} else {
 			t.invalidateRules()
 		}
@@ -227,6 +231,11 @@ func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot
 			if previous := removed[id]; previous != nil && hasSkippedVersion {
 				// The group may have been deleted and created again.
 				previous.needsLoad.Store(true)
+				if held.RulesVersion > t.runningVersion.Load() && previous.isReplacedBy(held.findGroup(id)) {
+					previous.stop()
+					previous.releaseMemory()
+					delete(removed, id)
+				}
 			}
 			groups[id] = t.replaceRunner(ctx, removed[id], id, group, held.findGroup(id))
 			delete(removed, id)
