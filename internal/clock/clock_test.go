@@ -197,3 +197,17 @@ func TestSystemClockWithoutAMonotonicReadingIsNotTrusted(t *testing.T) {
 		t.Errorf("after the step back: time %s, error %v", c.Now(), err)
 	}
 }
+
+// The middle of the bucket's reading can be within the tolerance of both the wrong clock and the others.
+func TestErrorBelowOneSecondIsCorrectedAtEachPhaseOfTheBucketsReading(t *testing.T) {
+	for _, wallError := range []time.Duration{-900 * time.Millisecond, -600 * time.Millisecond, 600 * time.Millisecond, 900 * time.Millisecond} {
+		for phase := time.Duration(0); phase < time.Second; phase += 50 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				c, now := clock.New(clock.Config{GetWallClockError: func() time.Duration { return wallError }}), time.Now()
+				peer := clock.NewReading(now, time.Millisecond, now, now)
+				c.ApplyVote(clock.NewReading(now.Add(-phase), time.Second, now, now), []clock.Reading{peer, peer})
+				assertOffset(t, "Now", c.Now(), 0, time.Millisecond)
+			})
+		}
+	}
+}

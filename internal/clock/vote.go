@@ -82,12 +82,13 @@ func countVotes(wall, bucket Reading, peers []Reading) decision {
 	for _, peer := range peers {
 		votes = append(votes, vote{peer, nodeWeight})
 	}
+	instant := wall.instant
+	hasNodeNearBucket := slices.ContainsFunc(votes, func(node vote) bool { return bucket.agreesWith(node.estimateTime(instant), instant) })
 	if bucket.IsValid() {
 		votes = append(votes, vote{bucket, bucketWeight})
 	}
 	slices.SortStableFunc(votes, func(a, b vote) int { return cmp.Compare(a.uncertainty, b.uncertainty) })
 
-	instant := wall.instant
 	result := decision{wall: wall}
 	bestWeight := 0
 	var supported []Reading
@@ -103,7 +104,8 @@ func countVotes(wall, bucket Reading, peers []Reading) decision {
 		if supporterCount > 1 {
 			supported = append(supported, candidate.Reading)
 		}
-		if weight > bestWeight {
+		// The bucket's coarse reading supports the time of a node if it can. Its middle could join two nodes that disagree.
+		if weight > bestWeight && (candidate.weight == nodeWeight || !hasNodeNearBucket) {
 			bestWeight = weight
 			result.selected = Reading{instant: instant, earliest: value}
 			result.isUnanimous = supporterCount == len(votes)
