@@ -45,6 +45,11 @@ export async function fetchContext({ api, query }, entry, occurrence, count) {
   const match = (/\bdecolorize\b/i.test(query) ? ties.filter((tie) => hasText(tie) && hasMetadata(tie)) : equalTies)[
     occurrence
   ];
+  if (!match && ties.length === maxTieCount) {
+    throw new Error(
+      `Context reads only ${formatNumber(maxTieCount)} lines with this timestamp, and the line is not among them.`,
+    );
+  }
   if (!match) throw new Error("The line was not found again. It may have expired, or been deleted.");
   const entries = [...later.reverse(), ...ties, ...(ties.length < maxTieCount ? earlier : [])];
   const index = entries.indexOf(match);

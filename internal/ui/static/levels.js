@@ -12,22 +12,27 @@ export function getLevel(labels) {
   return levels.includes(level) ? level : "unknown";
 }
 
-/** Returns the label filter for the lines of level. groups holds the labels by which the histogram has counted all lines. */
-export function buildLevelFilter(level, groups) {
+/**
+ * Returns the label filter for the lines of level. groups holds the labels by which the histogram has counted all lines, and
+ * streamValues includes the values of their stream label detected_level.
+ */
+export function buildLevelFilter(level, groups, streamValues) {
   const formatMatcher = (name, operator, value = "") => `${name}${operator}${JSON.stringify(value)}`;
   // A filter on detected_level also matches the detected value behind a stream label such as ERROR.
   const foreignValues = groups
     .filter((group) => getLevel(group) !== level && !hasCustomLevel(group))
     .map((group) => group.detected_level)
-    .filter((value) => value !== undefined && !levels.includes(value));
+    .filter((value) => value !== undefined && (!levels.includes(value) || streamValues.includes(value)));
   const formatGroup = (group) => {
-    const matchers = [formatMatcher("detected_level", "=", group.detected_level)];
-    if (hasCustomLevel(group))
-      matchers.push(formatMatcher("detected_level_extracted", "=", group.detected_level_extracted));
-    else if (group.detected_level === level) {
-      matchers.push(...[...new Set(foreignValues)].map((value) => formatMatcher("detected_level", "!=", value)));
-    }
-    return matchers.join(" and ");
+    const matcher = formatMatcher("detected_level", "=", group.detected_level);
+    const formatPair = (value) => `${matcher} and ${formatMatcher("detected_level_extracted", "=", value)}`;
+    if (hasCustomLevel(group)) return formatPair(group.detected_level_extracted);
+    if (group.detected_level !== level) return matcher;
+    const excluded = [...new Set(foreignValues)];
+    const exclusions = excluded.map((value) => formatMatcher("detected_level", "!=", value));
+    // An exclusion also omits the lines whose stream label is level, and whose detected value is the excluded one.
+    const hiddenValues = streamValues.includes(level) ? excluded.filter((value) => levels.includes(value)) : [];
+    return [[matcher, ...exclusions].join(" and "), ...hiddenValues.map(formatPair)].join(" or ");
   };
   return [...new Set(groups.filter((group) => getLevel(group) === level).map(formatGroup))].join(" or ");
 }

@@ -4,7 +4,7 @@ import { encodeRange } from "./api.js";
 import { createButton, createElement, createMeter, createTable } from "./dom.js";
 import { formatCompactNumber } from "./format.js";
 import { getLevel } from "./levels.js";
-import { appendLineFilter } from "./logql.js";
+import { appendLineFilter, appendStage } from "./logql.js";
 import { removeTerminalSequences } from "./row.js";
 
 const sumNumbers = (numbers) => numbers.reduce((total, number) => total + number, 0);
@@ -29,18 +29,33 @@ function groupByPattern(estimates) {
   return rows.sort((first, second) => second.count - first.count);
 }
 
-export async function fetchPatternTable({ api, query, range, navigate }) {
-  const patterns = groupByPattern(await api.fetchData("patterns", { query, ...encodeRange(range) }));
+/** Returns the patterns and their query. Placeholders would split the color codes, so those are removed first. */
+async function fetchEstimates({ api, query, range }) {
+  const fetchPatterns = async (text) => ({
+    query: text,
+    estimates: await api.fetchData("patterns", { query: text, ...encodeRange(range) }),
+  });
+  const result = await fetchPatterns(query);
+  const hasColorCode = result.estimates.some(({ pattern }) => pattern.includes("\x1b["));
+  return hasColorCode ? fetchPatterns(appendStage(query, "decolorize")) : result;
+}
+
+/** A placeholder is no part of a terminal sequence. */
+const formatPattern = (text) => text.split("<_>").map(removeTerminalSequences).join("<_>");
+
+export async function fetchPatternTable(search) {
+  const { query, estimates } = await fetchEstimates(search);
+  const patterns = groupByPattern(estimates);
   const totalCount = sumNumbers(patterns.map(({ count }) => count));
   const createLevel = (level) =>
     createElement("div", { class: `level color-${getLevel({ detected_level: level })}` }, level);
   const rows = patterns.map(({ texts, regexp, levels, count }) => {
     const addFilter = (operator, showsPatterns) => () =>
-      navigate({ query: appendLineFilter(query, operator, regexp), showsPatterns });
+      search.navigate({ query: appendLineFilter(query, operator, regexp), showsPatterns });
     return [
       createMeter(count / totalCount, formatCompactNumber(count), "debug"),
       levels.map(createLevel),
-      texts.map((text) => createElement("div", {}, createElement("code", {}, removeTerminalSequences(text)))),
+      texts.map((text) => createElement("div", {}, createElement("code", {}, formatPattern(text)))),
       createElement(
         "span",
         { class: "actions" },

@@ -7,6 +7,8 @@ import { getLevel } from "./levels.js";
 // biome-ignore lint/suspicious/noControlCharactersInRegex: it matches the CSI, OSC and charset sequences of terminals
 const terminalSequencePattern = /\x1b(\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b]*(\x07|\x1b\\)|\([0-B])/g;
 
+const idPrefixLength = 10_000;
+
 export const removeTerminalSequences = (text) => text.replace(terminalSequencePattern, "");
 
 /** Returns the parts of text that have no terminal sequence, control character or invalid byte. */
@@ -21,10 +23,13 @@ function hashText(text) {
 
 export const formatMetadata = (entry) => JSON.stringify(entry.categorizedFields.structuredMetadata ?? {});
 
-/** Returns the timestamp, a hash of the labels and the start of the line, and a hash of the metadata. */
+/** Returns the timestamp, and hashes of the labels with the start of the line, of the metadata, and of any rest of the line. */
 export function getEntryId(entry) {
   const { timestamp, labels, line } = entry;
-  return `${timestamp}-${hashText(JSON.stringify(labels) + line.length + line.slice(0, 10_000))}-${hashText(formatMetadata(entry))}`;
+  const texts = [JSON.stringify(labels) + line.length + line.slice(0, idPrefixLength), formatMetadata(entry)];
+  // The hash of the rest is last, so that the links of earlier releases are prefixes of the ID.
+  if (line.length > idPrefixLength) texts.push(line.slice(idPrefixLength));
+  return [timestamp, ...texts.map(hashText)].join("-");
 }
 
 export function createRowCells(entry) {

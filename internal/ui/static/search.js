@@ -75,7 +75,10 @@ async function showVolumeChart(search) {
   const { filter, unfiltered } = splitLevelFilter(search.query);
   const selectedName = filter && chart.series.length === 1 ? chart.series[0].name : undefined;
   const selectSeries = (item) =>
-    search.navigate({ query: item.name === selectedName ? unfiltered : appendStage(search.query, item.filter) });
+    reportFailure(errorElement, async () => {
+      const query = item.name === selectedName ? unfiltered : appendStage(search.query, await item.fetchFilter());
+      search.navigate({ query });
+    });
   showZoomableChart(search, { ...chart, selectedName, selectSeries });
 }
 

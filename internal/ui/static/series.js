@@ -96,13 +96,14 @@ export async function fetchVolumeChart({ api, query, range }) {
   if (result.some(({ metric }) => hasCustomLevel(metric))) {
     result = await fetchCounts("detected_level, detected_level_extracted");
   }
+  const fetchStreamValues = () => api.fetchData("label/detected_level/values", encodeRange(range));
   const groups = result.map(({ metric }) => metric);
   const series = levels.map((level) => ({
     name: level,
     color: level,
     values: [],
     summary: 0,
-    filter: buildLevelFilter(level, groups),
+    fetchFilter: async () => buildLevelFilter(level, groups, await fetchStreamValues()),
   }));
   for (const { metric, values: samples } of result) {
     const item = series[levels.indexOf(getLevel(metric))];

@@ -323,3 +323,48 @@ test("Forward returns to the range of the last run, and an impossible date is re
   const invalidPage = await openPage(context, { query, start: "2027-02-30T00:00:00Z", end: "2027-03-03T00:00:00Z" });
   await invalidPage.getByRole("alert").getByText("in the URL").waitFor();
 });
+
+test("Context and the link tell lines of one timestamp apart that differ only at their end", async (context) => {
+  const tenant = "long-ties";
+  const lines = ["a", "b"].map((suffix) => "x".repeat(10_000) + suffix);
+  await pushTies({ tenant }, lines);
+  const page = await openPage(context, { tenant, query });
+  const row = page.locator(".entry").nth(1);
+  const line = await row.locator(rowSelector).textContent();
+  await row.locator("summary time").click();
+  await clickButton(page, "Context");
+  await waitForTexts(page, '.neighbor[aria-current="true"] .line', [line]);
+  await page.getByRole("link", { name: "Link to this line" }).click();
+  await page.waitForURL(/line=/);
+  await waitForTexts(page, `.entry[open] > ${rowSelector}`, [line]);
+});
+
+test("patterns of colored lines show their text, and select their lines", async (context) => {
+  const tenant = "colored-patterns";
+  const formatLine = (word, index) => `\x1b[1;31m${word}\x1b[0m payment \x1b[36mcode\x1b[0m=${index}`;
+  await pushLines(tenant, [formatLine("failed", 1), formatLine("failed", 2), "\x1b[32mother\x1b[0m"]);
+  const page = await openPage(context, { tenant, query, patterns: 1 });
+  await waitForTexts(page, "#patterns code", ["failed payment code=<_>", "other"]);
+  await page.getByRole("row", { name: "failed" }).getByRole("button", { name: "Show" }).click();
+  await waitForTexts(page, rowSelector, ["failed payment code=2", "failed payment code=1"]);
+});
+
+test("a level in the legend selects its lines if a stream label and the metadata have different levels", async (context) => {
+  const tenant = "conflicting-levels";
+  for (const [index, label] of ["error", "info"].entries()) {
+    await pushStream({ tenant }, { app: "a", detected_level: label }, [
+      [2 * index, `${label} with error`, { detected_level: "error" }],
+      [2 * index + 1, `${label} with info`, { detected_level: "info" }],
+    ]);
+  }
+  await pushStream({ tenant }, { app: "a" }, [[4, "level=info"]]);
+  for (const [name, expected] of [
+    ["error 2", ["error with info", "error with error"]],
+    ["info 3", ["level=info", "info with info", "info with error"]],
+  ]) {
+    const page = await openPage(context, { tenant, query });
+    await clickButton(page, name);
+    await page.getByRole("button", { name, pressed: true }).waitFor();
+    await waitForTexts(page, rowSelector, expected);
+  }
+});
