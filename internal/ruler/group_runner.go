@@ -71,6 +71,7 @@ type groupResources struct {
 }
 
 func (t *tenantRunner) newGroupResources(id groupID) *groupResources {
+	t.config.Memory.AddUnreservedBytes(workerOverheadBytes)
 	return &groupResources{
 		store: newAlertStore(t, id), sampleQueues: map[string]*sampleQueue{}, state: groupState{predecessorTime: t.predecessorTime},
 		ruleMemory:  allocation{account: &t.ruleAccount},
@@ -79,6 +80,7 @@ func (t *tenantRunner) newGroupResources(id groupID) *groupResources {
 }
 
 func (r *groupResources) releaseMemory() {
+	r.store.tenant.config.Memory.AddUnreservedBytes(-workerOverheadBytes)
 	r.ruleMemory.setSize(0)
 	r.alertMemory.setSize(0)
 	r.resolutionMemory.setSize(0)

@@ -74,16 +74,20 @@ func TestThreeRulersAgreeWithAnIdealEvaluator(t *testing.T) {
 	compareWithIdealEvaluator(t, 40, (*testCluster).runRandomFaults)
 }
 
+// In the further seeds, two evaluators have the same unsent alert.
 func TestThreeRulersAgreeWithAnIdealEvaluatorInOutagesOfTheBucket(t *testing.T) {
-	compareWithIdealEvaluator(t, 20, (*testCluster).runRandomFaultsInOutages)
+	compareWithIdealEvaluator(t, 20, (*testCluster).runRandomFaultsInOutages, 89, 359)
 }
 
 func TestThreeRulersAgreeWithAnIdealEvaluatorWhileTheBucketIsSlow(t *testing.T) {
 	compareWithIdealEvaluator(t, 12, (*testCluster).runRandomLatencies)
 }
 
-func compareWithIdealEvaluator(t *testing.T, seedCount uint64, runFaults func(*testCluster, *rand.Rand) (editTimes []time.Time)) {
+func compareWithIdealEvaluator(t *testing.T, seedCount uint64, runFaults func(*testCluster, *rand.Rand) (editTimes []time.Time), seeds ...uint64) {
 	for seed := range seedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			var condition atomic.Pointer[podCondition]

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 	prometheusmodel "github.com/prometheus/common/model"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
@@ -210,4 +212,38 @@ func TestGroupThatWaitsForAnotherHoldsNoReservation(t *testing.T) {
 			require.Equal(t, []any{seriesCount, nil}, []any{len(alerts), outcome.err})
 		})
 	}
+}
+
+func TestGroupsDisplaceTheCacheByTheirMeasuredSize(t *testing.T) {
+	const groupCount, measuredBytes = 1000, 24 << 10
+	e, manager := newTestEvaluator(t), memory.NewManager(256<<20)
+	defer manager.Close()
+	e.ruler.config.Memory = manager
+	cache := memory.NewCache[int, int](manager)
+	for key := range 1000 {
+		cache.Set(key, 0, 256<<10)
+	}
+	fullBytes := manager.GetCacheBytes()
+	for range groupCount {
+		e.newRunner()
+	}
+	// The cache's capacity changes in steps.
+	if displacedBytes := fullBytes - manager.GetCacheBytes(); displacedBytes < groupCount*measuredBytes*3/4 {
+		t.Errorf("%d groups displace %d bytes of the cache, expected about %d for each", groupCount, displacedBytes, measuredBytes)
+	}
+}
+
+func TestGroupsOfAllTenantsStayWithinTheMemoryBudget(t *testing.T) {
+	e, manager := newTestEvaluator(t), memory.NewManager(16<<20)
+	defer manager.Close()
+	e.ruler.config.Memory = manager
+	for range 10 * maxGroupCount {
+		e.newRunner()
+	}
+	knownbug.Expect(t, "Thousands of rule groups can exceed the memory limit", func() error {
+		if usedBytes := e.ruler.ruleQuota.usedBytes.Load(); usedBytes > manager.GetBudgetBytes() {
+			return fmt.Errorf("the groups take %d bytes, expected at most %d", usedBytes, manager.GetBudgetBytes())
+		}
+		return nil
+	})
 }

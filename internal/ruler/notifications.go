@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,13 +37,15 @@ type notification struct {
 	Annotations map[string]string `json:"annotations"`
 	StartsAt    time.Time         `json:"startsAt"`
 	EndsAt      time.Time         `json:"endsAt"`
-	// IsCopied is set for a resolution from another node, which is not replayed.
-	IsCopied bool `json:"-"`
 }
 
 // resolution is the last notification of an alert.
 type resolution struct {
 	notification
+	// NeedsReplay is set if the evaluator of a copy has yet to send the alert as firing.
+	NeedsReplay bool `json:"needs_replay,omitempty"`
+	// isCopied is set for a resolution from another node, which is replayed only with NeedsReplay.
+	isCopied  bool
 	size      int
 	expiresAt time.Time
 }
@@ -60,7 +63,7 @@ func (g *groupRunner) newNotification(rule Rule, alert Alert, stateTime, endTime
 	if startTime.After(stateTime) {
 		startTime = stateTime
 	}
-	return notification{addTenantLabel(alert.Labels, g.tenant), alert.Annotations, startTime, endTime, false}
+	return notification{addTenantLabel(alert.Labels, g.tenant), alert.Annotations, startTime, endTime}
 }
 
 // advanceResolutions returns the resolutions after previous has become alerts. The earlier ones fill at most half of the
@@ -77,7 +80,7 @@ func (g *groupRunner) advanceResolutions(previous, alerts groupAlerts, stateTime
 		for labels, alert := range previous[key] {
 			if alert.State == stateFiring && alerts[key][labels].State != stateFiring {
 				ended := g.newNotification(g.group.Rules[index], alert, stateTime, stateTime)
-				add(labels, resolution{ended, alert.measureBytes(), time.Now().Add(g.getAlertLifetime() + resendInterval)})
+				add(labels, resolution{notification: ended, size: alert.measureBytes(), expiresAt: time.Now().Add(g.getAlertLifetime() + resendInterval)})
 			}
 		}
 	}
@@ -116,26 +119,30 @@ func omitFiringAlerts(resolutions map[string]resolution, group groupAlerts) {
 }
 
 // listNotifications omits each resolution whose labels fire again, in any group: Alertmanager knows an alert only by its labels.
-func (g *groupRunner) listNotifications(state *groupState) (notifications []notification) {
+// It turns each unsent resolution into a firing alert, since Alertmanager ignores an alert that it receives only as resolved.
+func (s *alertSender) listNotifications(state *groupState) (notifications []notification, isReplay bool) {
 	resolutions := maps.Clone(state.resolutions)
 	omitFiringAlerts(resolutions, state.alerts)
-	for _, other := range g.getGroups() {
+	for _, other := range s.getGroups() {
 		if published := other.published.Load(); published != nil {
 			omitFiringAlerts(resolutions, published.alerts)
 		}
 	}
 	for _, item := range resolutions {
+		if item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) && !s.isOutdated(state) {
+			item.EndsAt, isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), true
+		}
 		notifications = append(notifications, item.notification)
 	}
-	endTime := g.config.Clock.Now().Add(g.getAlertLifetime()).UTC()
-	for index, key := range g.ruleKeys {
+	endTime := s.config.Clock.Now().Add(s.getAlertLifetime()).UTC()
+	for index, key := range s.ruleKeys {
 		for _, alert := range state.alerts[key] {
 			if alert.State == stateFiring {
-				notifications = append(notifications, g.newNotification(g.group.Rules[index], alert, state.time, endTime))
+				notifications = append(notifications, s.newNotification(s.group.Rules[index], alert, state.time, endTime))
 			}
 		}
 	}
-	return notifications
+	return notifications, isReplay
 }
 
 // alertSender sends the latest state of a group to one Alertmanager. It has no queue, which would deliver old states.
@@ -146,6 +153,8 @@ type alertSender struct {
 	sendTime   time.Time
 	// hasRestarted is set if the current delivery has already discarded a confirmed state.
 	hasRestarted bool
+	// isCopyCurrent is set if another evaluator has answered during the last getConfirmedState.
+	isCopyCurrent bool
 	// recoveryTime is when isAwaitingSuccessor has first found the bucket readable, or zero.
 	recoveryTime time.Time
 }
@@ -179,8 +188,7 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	}
 	sendTime := time.Now()
 	s.sentDigest = 0
-	notifications := s.listNotifications(state)
-	isReplay := s.replayUnsentAlerts(state, notifications)
+	notifications, isReplay := s.listNotifications(state)
 	for batch := range slices.Chunk(notifications, notificationBatchSize) {
 		body, err := json.Marshal(batch)
 		if err == nil {
@@ -207,17 +215,22 @@ func (s *alertSender) getSentTime() time.Time {
 	return sentTime
 }
 
-// isUnsentResolution reports whether item has recently ended an alert that no node has sent as firing, as in a catch-up.
-func (s *alertSender) isUnsentResolution(state *groupState, item notification) bool {
-	return !item.IsCopied && item.StartsAt.After(s.getSentTime()) && item.StartsAt.After(state.predecessorTime) &&
-		item.StartsAt.Before(item.EndsAt) && !item.EndsAt.After(state.time) && state.time.Sub(item.EndsAt) <= catchUpWindow
+// isUnsent reports whether r has recently ended an alert that no node has sent as firing, as in a catch-up. NeedsReplay counts only
+// if isCopyCurrent, since the other evaluator may have sent more than an old copy shows.
+func (r resolution) isUnsent(stateTime, predecessorTime, sentTime time.Time, isCopyCurrent bool) bool {
+	return (r.NeedsReplay && isCopyCurrent || !r.isCopied && r.StartsAt.After(predecessorTime)) && r.StartsAt.After(sentTime) &&
+		r.StartsAt.Before(r.EndsAt) && !r.EndsAt.After(stateTime) && stateTime.Sub(r.EndsAt) <= catchUpWindow
 }
 
 // hasUnsavedReplay reports whether the stored alerts precede an unsent resolution of state.
 func (s *alertSender) hasUnsavedReplay(state *groupState) bool {
-	known := s.store.known.Load()
+	return s.hasReplayAfter(state, cmp.Or(s.store.known.Load(), &objectSummary{}).time)
+}
+
+// hasReplayAfter reports whether state has an unsent resolution that ends after instant.
+func (s *alertSender) hasReplayAfter(state *groupState, instant time.Time) bool {
 	for _, item := range state.resolutions {
-		if s.isUnsentResolution(state, item.notification) && (known == nil || known.time.Before(item.EndsAt)) {
+		if item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), true) && instant.Before(item.EndsAt) {
 			return true
 		}
 	}
@@ -233,17 +246,6 @@ func (s *alertSender) waitForSave(ctx context.Context, state *groupState) {
 			return
 		}
 	}
-}
-
-// replayUnsentAlerts turns each unsent resolution in notifications into a firing alert, since Alertmanager ignores an alert that it
-// receives only as resolved. Without the bucket, predecessorTime is from the copy of the other node.
-func (s *alertSender) replayUnsentAlerts(state *groupState, notifications []notification) (isReplay bool) {
-	for index, item := range notifications {
-		if s.isUnsentResolution(state, item) && !s.isOutdated(state) {
-			notifications[index].EndsAt, isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), true
-		}
-	}
-	return isReplay
 }
 
 // getSuccessorDelay returns how long a state that lacks the latest due evaluation waits for it. All nodes have the same schedule, so
@@ -271,9 +273,12 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 	if state.isUnverified || isOld || mayHaveRecovered {
 		hasReadStore = s.store.detectChange(ctx, changeDetectionTimeout) == nil
 	}
-	if isOld || state.mayLackUnsavedAlerts() || s.isAwaitingRules.Load() {
+	// Without the bucket, followCopies looks for later rules.
+	mayLackEdit := s.isAwaitingRules.Load() && s.config.CanReadBucket()
+	if isOld || state.mayLackUnsavedAlerts() || mayLackEdit || s.hasReplayAfter(state, time.Time{}) {
 		s.fetchOwnCopy(ctx)
 	}
+	s.isCopyCurrent = s.isCopyConfirmedSince(s.tenant, checkTime)
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()

@@ -24,6 +24,8 @@ const (
 	// The memory of a group's runner, and of each of its rules, without their texts.
 	groupOverheadBytes = 8 << 10
 	ruleOverheadBytes  = 256
+	// workerOverheadBytes is the further memory of a group with alerts, mostly goroutine stacks. It displaces the cache, but no texts.
+	workerOverheadBytes = 16 << 10
 )
 
 var errEditedGroup = errors.New("the group has just been edited")

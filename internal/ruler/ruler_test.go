@@ -261,7 +261,7 @@ func TestFormatsMatchGoldenFiles(t *testing.T) {
 	goldentest.RequireMessage[listing](t, "listing.cbor")
 	goldentest.RequireMessage[copyRequest](t, "copy-request.cbor")
 	goldentest.RequireMessage[encodedCopy](t, "copy.cbor")
-	copied := groupCopy{"shop", runner.group, storedAlerts{runner.state.time, runner.state.alerts}, startTime, "etag", nil}
+	copied := groupCopy{Namespace: "shop", Group: runner.group, Alerts: storedAlerts{runner.state.time, runner.state.alerts}, SentTime: startTime, InitialETag: "etag"}
 	goldentest.RequireCodec(t, "v2.copy", tenantCopy{DeletionID: "deletion", RulesVersion: 1, Groups: []groupCopy{copied}},
 		func(value tenantCopy) ([]byte, error) { return json.Marshal(value) },
 		func(data []byte) (value tenantCopy, _ error) { return value, json.Unmarshal(data, &value) })

@@ -85,8 +85,9 @@ type groupCopy struct {
 // evaluatedAlerts is the latest result of a group that rests on a successful query of any node. It is immutable.
 type evaluatedAlerts struct {
 	storedAlerts
-	initialETag bucket.ETag
-	resolutions map[string]resolution
+	initialETag     bucket.ETag
+	resolutions     map[string]resolution
+	predecessorTime time.Time
 	// digest changes when needsSave would hold.
 	digest uint64
 }
@@ -100,7 +101,25 @@ func (g *groupRunner) shareState(state *groupState) {
 	if state.summary.hasPending {
 		digest += uint64(state.time.Truncate(pendingSaveInterval).Unix())
 	}
-	g.store.evaluated.Store(&evaluatedAlerts{storedAlerts{state.time, state.alerts}, state.initialETag, state.resolutions, digest})
+	g.store.evaluated.Store(&evaluatedAlerts{storedAlerts{state.time, state.alerts}, state.initialETag, state.resolutions, state.predecessorTime, digest})
+}
+
+// markUnsentResolutions returns the resolutions of evaluated, with NeedsReplay set in those that no Alertmanager has received as firing.
+func (g *groupRunner) markUnsentResolutions(evaluated *evaluatedAlerts) (resolutions map[string]resolution, unsentCount uint64) {
+	var latestSentTime time.Time
+	for _, value := range g.sentTimes.Range {
+		if sentTime, _ := value.(time.Time); sentTime.After(latestSentTime) {
+			latestSentTime = sentTime
+		}
+	}
+	resolutions = maps.Clone(evaluated.resolutions)
+	for labels, item := range resolutions {
+		if item.NeedsReplay = item.isUnsent(evaluated.Time, evaluated.predecessorTime, latestSentTime, false); item.NeedsReplay {
+			unsentCount++
+		}
+		resolutions[labels] = item
+	}
+	return resolutions, unsentCount
 }
 
 // serveCopies returns a copy of the tenants of request that this node evaluates.
@@ -132,11 +151,12 @@ func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAd
 			return encoded, false
 		}
 		sentTime := *runner.store.sentTime.Load()
+		resolutions, unsentCount := runner.markUnsentResolutions(evaluated)
 		groups[runner] = groupCopy{
 			Namespace: runner.id.namespace, Alerts: evaluated.storedAlerts, SentTime: sentTime, InitialETag: evaluated.initialETag,
-			Resolutions: evaluated.resolutions,
+			Resolutions: resolutions,
 		}
-		encoded.Digest += xxh3.HashStringSeed(runner.store.key, runner.store.writerID^runner.text.digest.Lo^evaluated.digest^uint64(sentTime.Unix())<<32)
+		encoded.Digest += xxh3.HashStringSeed(runner.store.key, runner.store.writerID^runner.text.digest.Lo^evaluated.digest^uint64(sentTime.Unix())<<32^unsentCount)
 	}
 	if encoded.Digest == knownDigest || !mayAddData {
 		return encoded, encoded.Digest == knownDigest
@@ -145,7 +165,6 @@ func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAd
 	loadDocument := sync.OnceValues(func() (Namespaces, error) { return t.loadDocument(ctx) })
 	for runner, item := range groups {
 		// The successor could send these before the other group has published.
-		item.Resolutions = maps.Clone(item.Resolutions)
 		for _, other := range groups {
 			omitFiringAlerts(item.Resolutions, other.Alerts.Rules)
 		}
@@ -213,6 +232,13 @@ func (r *Ruler) getHeldCopy(tenant string) encodedCopy {
 		return held.encodedCopy
 	}
 	return encodedCopy{}
+}
+
+// isCopyConfirmedSince reports whether another evaluator of tenant has sent or confirmed its copy at or after instant.
+func (r *Ruler) isCopyConfirmedSince(tenant string, instant time.Time) bool {
+	r.copies.mutex.Lock()
+	defer r.copies.mutex.Unlock()
+	return !r.copies.byTenant[tenant].confirmationTime.Before(instant)
 }
 
 // updateHeldCopies adds received, and removes the old copies. Beyond the quota it drops the largest ones, so that no tenant displaces the others.
@@ -422,12 +448,23 @@ func (g *groupRunner) adoptResolutions(copied *groupCopy) {
 	resolutions, now := map[string]resolution{}, g.config.Clock.Now()
 	for labels, item := range copied.Resolutions {
 		if !item.EndsAt.After(g.state.time) {
-			item.IsCopied, item.size = true, Alert{Labels: item.Labels, Annotations: item.Annotations}.measureBytes()
+			item.isCopied, item.size = true, Alert{Labels: item.Labels, Annotations: item.Annotations}.measureBytes()
 			item.expiresAt = time.Now().Add(item.EndsAt.Sub(now) + g.getAlertLifetime() + resendInterval)
 			resolutions[labels] = item
 		}
 	}
-	maps.Copy(resolutions, g.state.resolutions)
+	for labels, own := range g.state.resolutions {
+		// The alert may have fired and ended again on the other node.
+		if !resolutions[labels].StartsAt.After(own.EndsAt) {
+			resolutions[labels] = own
+		}
+	}
+	// Whichever of two evaluators sends first replays the alert. Otherwise the replay of the other one would follow its resolution.
+	for labels, item := range resolutions {
+		other := copied.Resolutions[labels]
+		item.NeedsReplay = other.NeedsReplay && other.StartsAt.Equal(item.StartsAt)
+		resolutions[labels] = item
+	}
 	var earlier groupAlerts
 	if copied.Alerts.Time.Before(g.state.time) && g.published.Load() == nil {
 		earlier = copied.Alerts.Rules

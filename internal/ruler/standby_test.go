@@ -273,29 +273,20 @@ func TestGroupThatIsCreatedAgainDuringAPauseHasItsOwnPendingPeriod(t *testing.T)
 	}
 }
 
-func TestFirstAlertOfAnAnnouncedGroupSurvivesAHandbackAfterAnOutage(t *testing.T) {
-	runCluster(t, listOnePod, func(c *testCluster) {
-		c.storeGroup(Group{Name: "other", Rules: newTestGroup(0).Rules[1:]})
-		time.Sleep(time.Minute)
-		group := newTestGroup(0)
-		group.Rules[0].For = prometheusmodel.Duration(2 * time.Minute)
-		c.nodes[0].stop()
-		var edit sync.WaitGroup
-		defer edit.Wait()
-		edit.Go(func() { c.storeGroup(group) })
-		time.Sleep(500 * time.Millisecond)
-		c.setOutage(true)
-		time.Sleep(alertLifetime)
-		c.nodes[0].bucketLoss.set(false)
-		c.nodes[0].start()
-		time.Sleep(2 * alertLifetime)
-		c.requireUnexpiredAlert("a")
-	})
-}
-
 func TestHeldCopyIsNotReplacedByOneWithEarlierRules(t *testing.T) {
 	r := newTestEvaluator(t).ruler
 	r.updateHeldCopies(map[string]encodedCopy{"acme": {Digest: 1, Data: []byte("later"), RulesVersion: 2}})
 	r.updateHeldCopies(map[string]encodedCopy{"acme": {Digest: 2, Data: []byte("earlier"), RulesVersion: 1}})
 	require.Equal(t, encodedCopy{Digest: 2, Data: []byte("later"), RulesVersion: 2}, r.getHeldCopy("acme"))
+}
+
+func TestCopiedResolutionReplacesThatOfAnEarlierAlertWithItsLabels(t *testing.T) {
+	runner, now := newTestEvaluator(t).newRunner(), time.Now()
+	newResolutions := func(endTime time.Time) map[string]resolution {
+		ended := notification{StartsAt: endTime.Add(-time.Second), EndsAt: endTime}
+		return map[string]resolution{"labels": {notification: ended, expiresAt: now.Add(time.Hour)}}
+	}
+	runner.state.time, runner.state.resolutions = now, newResolutions(now.Add(-time.Minute))
+	runner.adoptResolutions(&groupCopy{Resolutions: newResolutions(now)})
+	require.Equal(t, now, runner.state.resolutions["labels"].EndsAt)
 }

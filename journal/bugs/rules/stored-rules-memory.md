@@ -9,7 +9,10 @@
 **Fix.** Expressions and templates stay in memory within 1/8 of the budget. Other groups take theirs from the cache or the bucket for each
 evaluation. Large documents are read a few at a time.
 
-**Cost.** A group beyond the quota fails in an outage of the bucket once the cache has evicted it. About 8 KiB for each group are counted,
-but not limited.
+**Cost.** A group beyond the quota fails in an outage of the bucket once the cache has evicted it.
 
-**Tests.** `TestRulesBeyondTheQuotaRunWithoutStayingInMemory`.
+**The runners.** In the simulated cluster, a group took 11 KB of heap and stacks without alerts, and 25 KB with one alert and two Alertmanagers, including the copies.
+Only 8 KiB were counted. Now 24 KiB displace the cache. **Open:** nothing limits the groups once the cache is empty. A limit would have to stop accepted
+rules, since a takeover moves tenants to a node after their groups were stored.
+
+**Tests.** `TestRulesBeyondTheQuotaRunWithoutStayingInMemory` and `TestGroupsDisplaceTheCacheByTheirMeasuredSize`. `TestGroupsOfAllTenantsStayWithinTheMemoryBudget` is expected to fail.
