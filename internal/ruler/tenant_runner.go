@@ -80,11 +80,15 @@ func (t *tenantRunner) checkCurrent(ctx context.Context) error {
 	hadHandedOver := t.hasHandedOver()
 	t.refreshRules(ctx)
 	err := t.detectIsolation(ctx)
-	if err == nil && (hadHandedOver || t.hasHandedOver() || !t.isActive(t.tenant) || t.hasOtherOwner() || t.laterCopy.Load() != nil) {
+	later := t.laterCopy.Load()
+	if err == nil && (hadHandedOver || t.hasHandedOver() || !t.isActive(t.tenant) || t.hasOtherOwner() || later != nil && !later.isRulesOnly) {
 		err = errNotEvaluating
 	}
 	if err != nil && ctx.Err() == nil {
 		t.invalidateRules()
+	} else if later != nil {
+		// A standby has only read an edit sooner. That is no interruption, which would drop the queued samples.
+		err = errNotEvaluating
 	}
 	return cmp.Or(ctx.Err(), err)
 }
@@ -149,6 +153,11 @@ func (t *tenantRunner) run(ctx context.Context) {
 		readTime := time.Now()
 		t.isAwaitingRules.Store(true)
 		current, copied, err := t.readRulesAndCopy(ctx, known)
+		invalidateRules := t.invalidateRules
+		if copied != nil && copied.isRulesOnly {
+			// As in checkCurrent, this is no interruption. The copy may have canceled a read that was only slow.
+			invalidateRules = func() { t.invalidationCount.Add(1) }
+		}
 		var removedKeys []string
 		if err == nil {
 			if t.readTime.IsZero() || current.Version != known.Version || current.Hash != known.Hash {
@@ -162,7 +171,7 @@ func (t *tenantRunner) run(ctx context.Context) {
 			t.config.Logger.Warn("cannot read the rules", "tenant", t.tenant, "error", err)
 			delay = backoff.NextWithJitter()
 			if copied != nil && !document.IsDamage(err) && (t.getGroups() == nil || copied.RulesVersion > t.runningVersion.Load()) {
-				t.invalidateRules()
+				invalidateRules()
 				t.applyRules(ctx, document.Snapshot[Namespaces]{Value: copied.getRules(), Version: copied.RulesVersion}, copied)
 				known = document.Snapshot[Namespaces]{Version: copied.RulesVersion}
 			}
@@ -175,7 +184,7 @@ func (t *tenantRunner) run(ctx context.Context) {
 			t.verifiedCount.Store(invalidationCount)
 			t.isAwaitingRules.Store(false)
 		} else {
-			t.invalidateRules()
+			invalidateRules()
 		}
 		close(done)
 		// A runner may have stored its alerts again after deleteGroups.
