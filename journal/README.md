@@ -254,7 +254,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The documented rsyslog action and Telegraf output exceeded the limit of a body](bugs/clients/documented-agents-exceeded-the-body-limit.md)
 - [An export made stream labels of parsed fields and metadata](bugs/clients/export-made-labels-of-fields.md)
 - [A failed push made `ringlog query` omit acknowledged lines](bugs/clients/failed-push-shifted-query-pages.md)
-- [Imports repeat lines after an export with another filter, or a push with a key (open)](bugs/clients/import-identities-depended-on-the-filter.md)
+- [Imports repeated, reordered or omitted lines that the tenant had](bugs/clients/import-identities-depended-on-the-filter.md)
 - [The first identities of imports lost and repeated lines](bugs/clients/import-identity-regressions.md)
 - [An import repeated lines](bugs/clients/import-repeated-lines.md)
 - [An import of a backward query reversed the lines of each timestamp](bugs/clients/import-reversed-equal-timestamps.md)
@@ -283,6 +283,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Records were not flushed after a clock correction](bugs/clocks/clock-correction-stopped-flush.md)
 - [The clock of one machine, which ran the store and a node, expired every line](bugs/clocks/clock-of-store-and-node-expired-lines.md)
 - [One zone's wrong clocks outvoted the rest](bugs/clocks/clock-peers-in-one-zone.md)
+- [A clock that was 0.9 s wrong stayed uncorrected](bugs/clocks/error-below-a-second.md)
 - [A forward step of the clocks discarded the right time](bugs/clocks/forward-step-discarded-the-right-time.md)
 - [A few lines with future timestamps kept the whole WAL](bugs/clocks/future-line-kept-wal-segments.md)
 - [One tenant's future timestamp made all tenants depend on the bucket](bugs/clocks/future-timestamp-affected-other-tenants.md)
@@ -324,20 +325,21 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A node of the earlier release committed an upgraded node's longer retention](bugs/deletion/longer-retention-forwarded-to-an-old-node.md)
 - [A push of thousands of days delayed other tenants' deletions](bugs/deletion/many-days-blocked-deletions.md)
 - [A merge that also expired lines billed a resend](bugs/deletion/merge-with-expiry-billed-resend.md)
-- [Old nodes double a resent import after a repair (open)](bugs/deletion/old-nodes-double-import-after-repair.md)
+- [Old nodes double a resent import after a repair](bugs/deletion/old-nodes-double-import-after-repair.md)
+- [Omitted usage marked no row until the upgrade was finalized](bugs/deletion/omission-marked-no-row-before-finalization.md)
 - [A push after the cancel period got 204, and was erased](bugs/deletion/push-after-cancel-period.md)
 - [A queued record outlasted the erasure of a WAL](bugs/deletion/queued-record-outlasted-erasure.md)
 - [A rebuild after a sweep billed the removed lines again](bugs/deletion/rebuild-billed-removed-lines.md)
 - [A rebuilt manifest lost the usage of backdated lines](bugs/deletion/rebuild-lost-backdated-usage.md)
-- [A rebuild that drops nothing makes later rebuilds omit usage (open)](bugs/deletion/rebuild-records-false-missing-bytes.md)
-- [A read that the bucket rejects omits an object from the usage (open)](bugs/deletion/rejected-read-omits-usage.md)
+- [A rebuild that dropped nothing made later rebuilds omit usage](bugs/deletion/rebuild-records-false-missing-bytes.md)
+- [A read that the bucket rejected omitted an object from the usage](bugs/deletion/rejected-read-omits-usage.md)
 - [A resend that was removed before a merge was billed twice](bugs/deletion/removed-resend-billed-twice.md)
 - [A repair of the settings deleted lines that a longer retention had spared](bugs/deletion/repair-deleted-spared-lines.md)
 - [A repair of the settings deleted unpublished lines](bugs/deletion/repair-deleted-unpublished-lines.md)
 - [A resent import was stored twice after a repair of the settings](bugs/deletion/repair-doubled-resent-import.md)
-- [A repair of the settings can double a resent import (open)](bugs/deletion/repair-loses-arrival-end-of-import.md)
+- [A repair of the settings can double a resent import](bugs/deletion/repair-loses-arrival-end-of-import.md)
 - [A repeated delete request without `end` became a second request](bugs/deletion/repeated-request-without-end.md)
-- [A resend of removed lines counts again](bugs/deletion/resend-of-removed-lines-counts-again.md)
+- [A resend of removed lines counted again](bugs/deletion/resend-of-removed-lines-counts-again.md)
 - [After a delete request, lines that a retention hid were never billed](bugs/deletion/retention-omitted-unexpired-usage.md)
 - [A node that returned after a deletion billed the deleted lines again](bugs/deletion/returning-node-billed-deleted-lines.md)
 - [A running push was stored after the erasure](bugs/deletion/running-push-outlasted-erasure.md)
@@ -346,7 +348,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [After a deletion, a slow or failed read left lines out of the usage](bugs/deletion/slow-or-failed-read-omitted-usage.md)
 - [A temporary shorter retention forgot delete requests](bugs/deletion/temporary-retention-forgets-requests.md)
 - [`tenant delete` after a rebuild omitted unpublished lines from the usage](bugs/deletion/tenant-delete-after-rebuild-omitted-usage.md)
-- [Other tenants use up the publication timeout of `tenant delete` (open)](bugs/deletion/tenant-delete-timeout-omits-usage.md)
+- [Other tenants used up the publication timeout of `tenant delete`](bugs/deletion/tenant-delete-timeout-omits-usage.md)
 - [An unreadable data directory, or a mounted cache, blocked every deletion](bugs/deletion/unusable-directory-blocked-deletions.md)
 
 ## bugs/ingestion
@@ -592,8 +594,9 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Secrets of receiver URLs were shown](bugs/rules/receiver-secrets.md)
 - [A group that was created again skipped `for`](bugs/rules/recreated-group-skipped-for.md)
 - [A repeated YAML key exhausted a node's memory](bugs/rules/repeated-yaml-key.md)
+- [A short alert was sent as firing after its resolution](bugs/rules/replay-followed-its-resolution.md)
 - [A resolution was sent once](bugs/rules/resolution-sent-once.md)
-- [An evaluator that resumes in an outage of the bucket misses edits (open)](bugs/rules/returning-evaluator-in-an-outage.md)
+- [An evaluator that resumed in an outage of the bucket missed edits](bugs/rules/returning-evaluator-in-an-outage.md)
 - [Listing rules exceeded the memory limit](bugs/rules/rule-list-memory.md)
 - [A slow bucket stopped the alerts of a group with a failing rule](bugs/rules/slow-bucket-stopped-alerts.md)
 - [A slow group sent alerts that had already expired](bugs/rules/slow-group-sent-expired-alerts.md)
@@ -745,10 +748,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Tests depended on the machine's load and on other tests](bugs/tests/tests-depended-on-load-and-on-other-tests.md)
 - [Tests assumed that a push is stored in one partition](bugs/tests/tests-ignored-hedged-pushes.md)
 - [Some tests proved less than they seemed to](bugs/tests/tests-proved-less-than-they-seemed.md)
+- [Two seeds of the usage simulation exceeded the recovery timeout](bugs/tests/usage-simulation-exceeded-its-recovery-timeout.md)
 
 ## bugs/web
 
 - [Colored lines could not be found by the text or the fields that the page showed](bugs/web/colored-lines-were-not-found.md)
+- [Patterns of colored lines read `>[<_>[<_>`](bugs/web/colored-patterns-were-garbled.md)
 - [Context was wrong after a stage that changes lines or labels](bugs/web/context-after-a-changing-stage.md)
 - [Context ended at 24 hours without a notice, and failed with `max_query_length=1d`](bugs/web/context-ended-without-a-notice.md)
 - [Context and links pointed to another of several equal lines](bugs/web/equal-lines-had-one-context.md)
@@ -757,9 +762,11 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The histogram of a range of decades lost its last bar](bugs/web/histogram-of-decades-lost-its-last-bar.md)
 - [A label narrowed only the first selector of a ratio](bugs/web/label-narrowed-only-the-first-selector.md)
 - [A level in the legend selected other lines than it counted](bugs/web/legend-level-selected-other-lines.md)
+- [The legend selected other lines if a stream label and the metadata had different levels](bugs/web/legend-with-two-levels.md)
 - [With tokens, a link lost its line](bugs/web/link-lost-its-line-with-tokens.md)
 - [Live counted lines as dropped that it had since shown](bugs/web/live-counted-shown-lines-as-dropped.md)
 - [Load more repeated lines if a template called `now`](bugs/web/load-more-repeated-lines-with-now.md)
+- [Context did not find one of two long lines with one timestamp](bugs/web/long-ties-had-one-id.md)
 - [The order of tied streams depended on the page size](bugs/web/order-of-ties-depended-on-pages.md)
 - [A row had no parsed fields beyond 100 ties](bugs/web/parsed-fields-missing-beyond-100-ties.md)
 - [Pasted text with braces was taken for LogQL](bugs/web/pasted-braces-were-taken-for-logql.md)
