@@ -227,3 +227,29 @@ func TestClientWhoseRequestAwaitsItsHandlerIsNotStalled(t *testing.T) {
 		t.Error("a connection was closed, although its client had sent a whole request")
 	}
 }
+
+func TestRequestDoesNotArriveWithItsTLSHandshake(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "tls.pem")
+	transport := writeCertificate(t, path)
+	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", CertificateFile: path, KeyFile: path, MemoryLimit: 1 << 30, Logger: discardLogger})
+	require.NoError(t, err)
+	arrivals := make(chan time.Time, 1)
+	go func() {
+		_ = Serve(t.Context(), listener, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			arrival, _ := GetRequestTimes(request.Context())
+			arrivals <- arrival
+		}), discardLogger)
+	}()
+	socket, err := tls.Dial("tcp", listener.Addr().String(), transport.TLSClientConfig)
+	require.NoError(t, err)
+	defer socket.Close()
+	const idleDuration = 100 * time.Millisecond
+	time.Sleep(idleDuration)
+	sendTime := time.Now()
+	_, err = io.WriteString(socket, "GET / HTTP/1.1\r\nHost: test\r\n\r\n")
+	require.NoError(t, err)
+	if lead := sendTime.Sub(<-arrivals); lead > idleDuration/2 {
+		t.Errorf("the arrival precedes the sending of the request by %s", lead)
+	}
+}

@@ -70,7 +70,10 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 		state.start = getUptime()
 		state.headStart = state.start
 		if request.ProtoMajor == 1 {
-			state.headStart = cmp.Or(time.Duration(current.inputStart.Load()), state.start)
+			// With TLS, the first input may be the end of the handshake, long before the request.
+			if request.TLS == nil {
+				state.headStart = cmp.Or(time.Duration(current.inputStart.Load()), state.start)
+			}
 			// The connection reads nothing but the body until the handler returns.
 			state.exemptBytes = math.MaxInt32
 		} else {
