@@ -122,3 +122,20 @@ func TestDelayedCancellationDoesNotUndoARepetition(t *testing.T) {
 	requireEqual(t, http.StatusConflict, finishRequest())
 	requireEqual(t, 0, len(client.queryLines(`{app="a"}`)))
 }
+
+func TestDelayedDeleteRequestWithoutEndKeepsLaterLines(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client, otherClient := cluster.getClient(t, 0, "acme"), cluster.getClient(t, 1, "acme")
+	client.push(newStream(labels{"app": "a"}, time.Now(), "deleted"))
+	path := deletePath + "?" + encodeParameters(`query={app="a"}`, "start=0")
+	finishRequest := client.sendDelayedRequest(cluster.Nodes[0], http.MethodPost, path, "acme", true)
+	time.Sleep(minPauseDuration)
+	id := otherClient.send(http.MethodPost, path, nil).requireStatus(http.StatusNoContent).header.Get(deleteRequestHeader)
+	otherClient.push(newStream(labels{"app": "a"}, time.Now(), "kept"))
+	requireEqual(t, http.StatusNoContent, finishRequest())
+	requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
+	// The delayed attempt is no second request.
+	client.cancelDeletion(id).requireStatus(http.StatusNoContent)
+	requireEqual(t, 2, len(client.queryLines(`{app="a"}`)))
+}

@@ -89,6 +89,24 @@ func TestRequestIsAuthorizedAgainAfterItsBody(t *testing.T) {
 	}
 }
 
+func TestRequestThatWaitedBeforeItsAuthorizationDoesNotReachTheNextOwner(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client := cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "a"}, time.Now(), "old"))
+	searchPath := lokiAPIPath + "query_range?" + encodeParameters(`query={app="a"}`)
+	finishSearch := client.sendDelayedRequest(cluster.Nodes[0], http.MethodGet, searchPath, "acme", false)
+	finishOtherSearch := client.sendDelayedRequest(cluster.Nodes[0], http.MethodGet, searchPath, "other", false)
+	// A node takes a wait of over a second as a delay.
+	isDelayed := time.After(1500 * time.Millisecond)
+	cluster.runAdmin(t, "tenant", "delete", "acme", "--confirm", "--wait").requireExit(0)
+	cluster.runAdmin(t, "tenant", "resume", "acme").requireExit(0)
+	client.push(newStream(labels{"app": "a"}, time.Now(), "new"))
+	<-isDelayed
+	requireEqual(t, http.StatusServiceUnavailable, finishSearch())
+	requireEqual(t, http.StatusOK, finishOtherSearch())
+}
+
 func TestNextOwnerGetsEachOfItsLinesOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})

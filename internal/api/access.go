@@ -48,7 +48,9 @@ type Access struct {
 	CheckTenantActive func(tenantID string) error
 	// GetLifecycle, unless it is nil, is that of tenant.Registry.
 	GetLifecycle func(tenantID string) tenant.Lifecycle
-	VerifyToken  func(ctx context.Context, credential string) (tenant.Token, error)
+	// CheckOwnerUnchangedSince, unless it is nil, is that of tenant.Registry.
+	CheckOwnerUnchangedSince func(tenantID string, arrival time.Time) error
+	VerifyToken              func(ctx context.Context, credential string) (tenant.Token, error)
 }
 
 var errTokenRequired = status.Errorf(status.Unauthenticated, "a token is required: send 'Authorization: Bearer TOKEN', or Basic with TENANT:TOKEN")

@@ -80,6 +80,22 @@ func (p *parameters) getDeletion() model.Deletion {
 	return deletion
 }
 
+// applyArrivalTime lowers the default end of deletion to the arrival of the request, so that a wait does not widen the deletion.
+// It returns the duration of that wait, or 0 if the request has the parameter end.
+func (p *parameters) applyArrivalTime(deletion *model.Deletion) time.Duration {
+	times, isKnown := p.ctx.Value(requestTimesKey{}).(requestTimes)
+	if !isKnown || p.err != nil || p.values.Has("end") {
+		return 0
+	}
+	// In this order, a pause between both readings cannot give a time before the arrival.
+	delay := time.Since(times.arrival)
+	deletion.TimeRange.Max = min(p.now, p.clock.Now().Add(-delay).UnixNano())
+	if deletion.TimeRange.Min >= deletion.TimeRange.Max {
+		p.fail("start (%s) must be before the arrival of the request (%s)", formatTime(deletion.TimeRange.Min), formatTime(deletion.TimeRange.Max))
+	}
+	return time.Duration(p.now - deletion.TimeRange.Max)
+}
+
 // withTenantBaseVersion is withBaseVersion for a tenantHandler.
 func (s *server) withTenantBaseVersion(serve tenantHandler) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
@@ -123,6 +139,7 @@ func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Re
 	ctx := s.applyArrivalVersion(request)
 	parameters := s.parseParameters(writer, request)
 	deletion := parameters.getDeletion()
+	ctx = tenant.WithRequestDelay(ctx, parameters.applyArrivalTime(&deletion))
 	if parameters.err != nil {
 		return parameters.err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/httpserver"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 )
@@ -58,9 +59,26 @@ func (t *tenantAuthorization) authorizeRequest(access *Access, request *http.Req
 		deletionID = access.GetLifecycle(tenantID).GetTenantDeletionID()
 	}
 	if t.tenantID == "" {
+		if deletionID != "" {
+			if err := access.checkOwnerAtArrival(request, tenantID); err != nil {
+				return err
+			}
+		}
 		t.tenantID, t.deletionID = tenantID, deletionID
 	} else if deletionID != t.deletionID {
 		return status.Errorf(status.PermissionDenied, "tenant %q was deleted during the request", tenantID)
+	}
+	return nil
+}
+
+// checkOwnerAtArrival refuses a request without a token that has waited, as at a paused node, while its tenant may have got a new owner.
+// It must precede the reading of the body, as withRequestTimes does.
+func (a *Access) checkOwnerAtArrival(request *http.Request, tenantID string) error {
+	if _, credential, _ := getCredential(request); credential != "" || a.CheckOwnerUnchangedSince == nil {
+		return nil
+	}
+	if arrival, _ := httpserver.GetRequestTimes(request.Context()); time.Since(arrival) > maxCatchUpDelay {
+		return a.CheckOwnerUnchangedSince(tenantID, arrival)
 	}
 	return nil
 }

@@ -166,6 +166,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	access.EnsureCurrentSettings = s.propagation.EnsureCurrent
 	access.CheckTokensConfirmed = s.tenants.CheckTokensConfirmed
 	access.CheckTenantActive, access.GetLifecycle = s.tenants.CheckActive, s.tenants.GetLifecycle
+	access.CheckOwnerUnchangedSince = s.tenants.CheckOwnerUnchangedSince
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,

@@ -30,7 +30,7 @@ const (
 	cancellationSetting = "delete_request_cancellation"
 	// repetitionSettingPrefix precedes the ID of a delete request.
 	repetitionSettingPrefix = "delete_request_repetition_"
-	// canceledSettingPrefix precedes a hash of the parameters of a canceled delete request.
+	// canceledSettingPrefix precedes the ID of a canceled delete request or, in a guard, a hash of its parameters.
 	canceledSettingPrefix = "delete_request_canceled_"
 )
 
@@ -84,6 +84,11 @@ func (r *Registry) GetVersionAt(instant time.Time) uint64 {
 		}
 	}
 	return 0
+}
+
+// CheckOwnerUnchangedSince is CheckOwnerUnchanged for the version that this process had loaded at arrival.
+func (r *Registry) CheckOwnerUnchangedSince(tenant string, arrival time.Time) error {
+	return r.CheckOwnerUnchanged(tenant, r.GetVersionAt(arrival))
 }
 
 // changeHistory holds the latest changes of the tenants of one page.

@@ -122,7 +122,7 @@ func (r DeleteRequest) isRepeatedBy(later DeleteRequest) bool {
 	return r.End == later.End || r.isOpenEnded() && later.isOpenEnded() && !r.isFinal(later.Created) && later.Created.Sub(r.Created) <= cancelPeriod
 }
 
-// listCanceledSettings returns the names under which the changeHistory records the cancellation of r. Each request that
+// listCanceledSettings returns the names under which the guards record the cancellation of r. Each request that
 // satisfies isRepeatedBy has one of them.
 func (r DeleteRequest) listCanceledSettings() []string {
 	formatName := func(end any) string {
@@ -134,6 +134,14 @@ func (r DeleteRequest) listCanceledSettings() []string {
 	return []string{formatName(r.End)}
 }
 
+type requestDelayKey struct{}
+
+// WithRequestDelay returns a context for which AddDeleteRequest sets DeleteRequest.Created to delay before its parameter now.
+// The cancel period still begins at now.
+func WithRequestDelay(ctx context.Context, delay time.Duration) context.Context {
+	return context.WithValue(ctx, requestDelayKey{}, delay)
+}
+
 // AddDeleteRequest stores deletion, which must compile, and returns the ID of its request. If it repeats a request, it returns
 // the ID of that, and extends its range to the end of deletion.
 func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion model.Deletion, now time.Time) (id string, err error) {
@@ -141,6 +149,8 @@ func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion mo
 		return "", status.Errorf(status.InvalidArgument, "the query is not valid UTF-8")
 	}
 	request := newDeleteRequest(deletion, now, cmp.Or(time.Duration(s.GetEffectiveValues(tenant).DeleteCancelPeriod), defaultCancelPeriod))
+	delay, _ := ctx.Value(requestDelayKey{}).(time.Duration)
+	request.Created = request.Created.Add(-delay)
 	err = s.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
 		if id = request.ID; current.findRequest(id) >= 0 {
 			return nil
@@ -221,7 +231,7 @@ func (r *Registry) CancelDeleteRequest(ctx context.Context, tenant, id string, n
 			return err
 		}
 		mayHaveApplied = true
-		t.recordChange(tenant, append(requests[index].listCanceledSettings(), cancellationSetting)...)
+		t.recordChange(tenant, canceledSettingPrefix+id, cancellationSetting)
 		t.addCancellationGuards(tenant, requests[index], now)
 		t.setLifecycle(tenant, Lifecycle{current.State, slices.Delete(slices.Clone(requests), index, index+1)})
 		return nil

@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -53,17 +52,19 @@ func TestRepetitionsDelayTheRemovalByAtMostOneCancelPeriod(t *testing.T) {
 
 func TestCanceledRequestIsRecognizedAfterTheEvictionOfOtherChanges(t *testing.T) {
 	store := newTestStore(t, buckettest.NewMemory(), "")
-	requireNoError(t, store.CancelDeleteRequest(t.Context(), "acme", addOpenEndedRequest(t, store, 0), requestTime, false))
+	id := addOpenEndedRequest(t, store, 0)
+	requireNoError(t, store.CancelDeleteRequest(t.Context(), "acme", id, requestTime, false))
 	requireNoError(t, store.update(t.Context(), func(t *transaction) error {
 		for index := range maxRecordedChanges + 1 {
 			t.recordChange("acme", strconv.Itoa(index))
 		}
 		return nil
 	}))
+	checkEqual(t, true, store.content.Load().hasRecordedChange("acme", canceledSettingPrefix+id))
 	now := requestTime.Add(time.Hour)
 	isRepetition := func(tenant, query string, start int64, end time.Time) bool {
 		request := newDeleteRequest(model.Deletion{Query: query, TimeRange: model.TimeRange{Min: start, Max: end.UnixNano()}}, now, 0)
-		return slices.ContainsFunc(request.listCanceledSettings(), func(name string) bool { return store.content.Load().hasRecordedChange(tenant, name) })
+		return store.content.Load().checkNotRecentlyCanceled(WithoutClientVersion(t.Context()), tenant, request) != nil
 	}
 	checkEqual(t, []bool{true, true, false, false, false, false}, []bool{
 		isRepetition("acme", `{a="1"}`, 0, now), isRepetition("acme", `{a="1"}`, 0, requestTime), isRepetition("acme", `{a="1"}`, 0, now.Add(-time.Minute)),

@@ -76,39 +76,66 @@ func NewLaterSettings(backup, later *Registry, isSameCluster, isDescendant bool)
 	if s.later.root.Version < s.backup.root.Version {
 		return nil, fmt.Errorf("it is older than the backup: its settings have version %d, and the backup's %d", s.later.root.Version, s.backup.root.Version)
 	}
-	// A repetition only extends a request, so an earlier end proves that later descends from an earlier copy.
 	for tenant, lifecycle := range s.backup.selectLifecycles(func(DeleteRequest) bool { return true }) {
-		laterLifecycle := s.later.getLifecycle(tenant)
-		for _, request := range lifecycle.DeleteRequests {
-			if index := laterLifecycle.findRequest(request.ID); index >= 0 && laterLifecycle.DeleteRequests[index].End < request.End {
-				return nil, fmt.Errorf("it is older than the backup: its delete request %s of tenant %q ends earlier", request.ID, tenant)
-			}
+		if err := s.later.getLifecycle(tenant).checkNotOlder(lifecycle); err != nil {
+			return nil, fmt.Errorf("it is older than the backup: for tenant %q, %w", tenant, err)
 		}
 	}
 	return s, nil
 }
 
-// wasCanceled reports whether the later settings lack request, one of the backup, because tenant has canceled it.
-func (s *LaterSettings) wasCanceled(tenant string, request DeleteRequest) bool {
-	isForgotten := s.later.hasRecordedChange(tenant, forgottenSettingPrefix+request.ID)
-	return !request.IsIrrevocable && !isForgotten && s.later.getLifecycle(tenant).findRequest(request.ID) < 0 &&
-		s.later.checkUnchangedSince(s.backup.root.Version, tenant, cancellationSetting) != nil
-}
-
-// CheckCancellations returns an error if wasCanceled holds for a request without a record of its own cancellation. Settings that
-// descend from a copy that precedes the backup have never had the later requests, and their versions count other changes.
-func (s *LaterSettings) CheckCancellations() error {
-	for tenant, lifecycle := range s.backup.selectLifecycles(func(request DeleteRequest) bool { return !request.IsIrrevocable }) {
-		isRecorded := func(name string) bool {
-			return s.later.pages[getPageIndex(tenant)].Changes.Versions[tenant+"/"+name] > s.backup.root.Version
-		}
-		for _, request := range lifecycle.DeleteRequests {
-			if s.wasCanceled(tenant, request) && !slices.ContainsFunc(request.listCanceledSettings(), isRecorded) {
-				return fmt.Errorf("it lacks delete request %s of tenant %q, and has no record of its cancellation", request.ID, tenant)
-			}
+// checkNotOlder returns an error if l has a request in an earlier stage than backup, and so descends from an earlier copy.
+func (l Lifecycle) checkNotOlder(backup Lifecycle) error {
+	deletionID := backup.GetTenantDeletionID()
+	switch laterID := l.GetTenantDeletionID(); {
+	case laterID == "" || deletionID == "":
+	case laterID == deletionID && l.State == StateDeleted && backup.State != StateDeleted:
+		return fmt.Errorf("it lacks the resumption after deletion %s", deletionID)
+	case laterID != deletionID && l.DeleteRequests[0].Created.Before(backup.DeleteRequests[0].Created):
+		return fmt.Errorf("its deletion %s precedes the backup's deletion %s", laterID, deletionID)
+	}
+	// A repetition only extends a request. ResumeTenant shortens that of the tenant's deletion.
+	for _, request := range backup.DeleteRequests {
+		if index := l.findRequest(request.ID); index >= 0 && request.ID != deletionID && l.DeleteRequests[index].End < request.End {
+			return fmt.Errorf("its delete request %s ends earlier", request.ID)
 		}
 	}
 	return nil
+}
+
+// isOmitted reports whether the later settings lack request, a cancelable one of the backup, and show neither that it was processed
+// nor that a deletion of tenant has replaced it.
+func (s *LaterSettings) isOmitted(tenant string, request DeleteRequest) bool {
+	later := s.later.getLifecycle(tenant)
+	isReplaced := later.GetTenantDeletionID() != "" && later.GetTenantDeletionID() != s.backup.getLifecycle(tenant).GetTenantDeletionID()
+	return !request.IsIrrevocable && !isReplaced && later.findRequest(request.ID) < 0 && !s.later.hasRecordedChange(tenant, forgottenSettingPrefix+request.ID)
+}
+
+// ListUnexplainedRequests returns, by tenant, the IDs of the requests that ReapplyDeletions removes without a record of their cancellation.
+// The later settings may have lost such a request or that record in a repair, have evicted the record, or descend from an earlier copy.
+func (s *LaterSettings) ListUnexplainedRequests() map[string][]string {
+	idsByTenant := map[string][]string{}
+	for tenant, lifecycle := range s.backup.selectLifecycles(func(request DeleteRequest) bool { return !request.IsIrrevocable }) {
+		for _, request := range lifecycle.DeleteRequests {
+			if s.isOmitted(tenant, request) && !s.later.hasRecordedChange(tenant, canceledSettingPrefix+request.ID) {
+				idsByTenant[tenant] = append(idsByTenant[tenant], request.ID)
+			}
+		}
+	}
+	return idsByTenant
+}
+
+// copyRemovalRecords adds the records of source that tell why a delete request was removed, with versions of at most maxVersion.
+func (h *changeHistory) copyRemovalRecords(source changeHistory, maxVersion uint64) {
+	for key, version := range source.Versions {
+		if isRemovalRecord(key) && h.Versions[key] == 0 {
+			h.Versions[key] = min(version, maxVersion)
+		}
+	}
+}
+
+func isRemovalRecord(key string) bool {
+	return strings.Contains(key, "/"+canceledSettingPrefix) || strings.Contains(key, "/"+forgottenSettingPrefix)
 }
 
 // MayLackRequest reports whether tenant, unless it is deleted anyway, may have made a delete request after the backup that the later
@@ -132,10 +159,14 @@ func (s *LaterSettings) MayLackRequest(tenant string, age time.Duration) bool {
 func (r *Registry) ReapplyDeletions(ctx context.Context, s *LaterSettings) error {
 	return r.update(ctx, func(t *transaction) error {
 		for tenant, restored := range t.selectLifecycles(func(request DeleteRequest) bool { return !request.IsIrrevocable }) {
-			wasCanceled := func(request DeleteRequest) bool { return s.wasCanceled(tenant, request) }
-			t.setLifecycle(tenant, Lifecycle{restored.State, slices.DeleteFunc(slices.Clone(restored.DeleteRequests), wasCanceled)})
+			isOmitted := func(request DeleteRequest) bool { return s.isOmitted(tenant, request) }
+			t.setLifecycle(tenant, Lifecycle{restored.State, slices.DeleteFunc(slices.Clone(restored.DeleteRequests), isOmitted)})
 		}
 		for index := range s.later.pages {
+			// These settings may become the source of another restore.
+			if changes := s.later.pages[index].Changes; !changes.IsZero() {
+				t.editPage(index).Changes.copyRemovalRecords(changes, t.root.Version+1)
+			}
 			for id, token := range s.later.pages[index].Tokens {
 				if restored, exists := t.findToken(id); exists && restored.Revoked.IsZero() && !token.Revoked.IsZero() {
 					t.editPage(getPageIndex(id)).Tokens[id] = token

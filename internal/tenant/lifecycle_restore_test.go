@@ -120,3 +120,47 @@ func TestShorterRetentionOfTheLaterSettingsMayHideAForgottenRequest(t *testing.T
 	later := readLaterSettings(t, copied, objects)
 	checkEqual(t, []bool{false, true}, []bool{later.MayLackRequest("acme", 30*day), later.MayLackRequest("acme", 32*day)})
 }
+
+func TestLaterSettingsMustContinueTheDeletionOfATenant(t *testing.T) {
+	objects, ctx := buckettest.NewMemory(), t.Context()
+	original := newTestStore(t, objects, "")
+	var stages []*buckettest.Memory
+	for _, now := range []time.Time{requestTime, requestTime.Add(time.Hour)} {
+		requireNoError(t, original.DeleteTenant(ctx, "acme", now, true))
+		requireNoError(t, original.FinishErasure(ctx, startErasure(t, original, 0)))
+		stages = append(stages, copySettings(t, objects))
+		requireNoError(t, original.ResumeTenant(ctx, "acme", now))
+		stages = append(stages, copySettings(t, objects))
+	}
+	for sourceIndex, source := range stages {
+		// The version does not show the age of a source that has had other changes.
+		branch := NewRegistry(copySettings(t, source))
+		for branch.GetVersion() <= original.GetVersion() {
+			requireNoError(t, branch.SuspendTenant(ctx, "other"))
+		}
+		for backupIndex, backup := range stages {
+			if _, err := NewLaterSettings(readRegistry(t, backup), branch, true, false); (err != nil) != (sourceIndex < backupIndex) {
+				t.Errorf("the source of stage %d for the backup of stage %d: error %v", sourceIndex, backupIndex, err)
+			}
+		}
+	}
+}
+
+func TestRestoreAndRepairKeepTheRecordOfACancellation(t *testing.T) {
+	objects, ctx := buckettest.NewMemory(), t.Context()
+	original := newTestStore(t, objects, "")
+	id := addRequest(t, original, "acme", `{a="1"}`)
+	backup := copySettings(t, objects)
+	requireNoError(t, original.CancelDeleteRequest(ctx, "acme", id, requestTime, false))
+	repaired := copySettings(t, objects)
+	requireNoError(t, repaired.Delete(ctx, rootKey))
+	requireNoError(t, NewRegistry(repaired).RepairSettings(ctx, true))
+	source := repaired
+	for range 2 {
+		later := readLaterSettings(t, backup, source)
+		checkEqual(t, 0, len(later.ListUnexplainedRequests()))
+		source = copySettings(t, backup)
+		requireNoError(t, NewRegistry(source).ReapplyDeletions(ctx, later))
+		checkEqual(t, 0, len(readRegistry(t, source).GetLifecycle("acme").DeleteRequests))
+	}
+}

@@ -262,6 +262,7 @@ func (r *Registry) readNewestPages(ctx context.Context, keys []string, t *transa
 		}
 		merged := t.editPage(index)
 		merged.header, merged.Changes.MaxEvictedVersion = stored.header, version
+		merged.Changes.copyRemovalRecords(stored.Changes, version)
 		maps.Copy(merged.Overrides, stored.Overrides)
 		maps.Copy(merged.Retentions, stored.Retentions)
 		for tenant, lifecycle := range stored.Lifecycles {

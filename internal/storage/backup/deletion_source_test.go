@@ -7,6 +7,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/tenant"
 )
 
@@ -39,6 +40,44 @@ func TestDeletionSourceMustRecordEachCancellation(t *testing.T) {
 	requireErrorIs(t, backups.restoreBackup(descendant, RestoreOptions{BackupNumber: 2}), nil)
 	requireErrorIs(t, tenant.NewRegistry(descendant).CancelDeleteRequest(ctx, "acme", requestID, time.Now(), false), nil)
 	requireErrorIs(t, checkSource(descendant, false), nil)
+}
+
+func TestRequestThatARepairHasLostIsNotTakenAsCanceled(t *testing.T) {
+	t.Parallel()
+	cluster, backups, ctx := startCluster(t), startBucket(t), t.Context()
+	addRequest := func() string {
+		store, err := tenant.NewStore(tenant.Config{Bucket: cluster})
+		requireErrorIs(t, err, nil)
+		id, err := store.AddDeleteRequest(ctx, "acme", model.Deletion{Query: `{app="a"}`, TimeRange: model.TimeRange{Max: 1}}, time.Now())
+		requireErrorIs(t, err, nil)
+		return id
+	}
+	lostID := addRequest()
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	requireErrorIs(t, cluster.List(ctx, "settings/page-", func(info bucket.ObjectInfo) error { return cluster.Delete(ctx, info.Key) }), nil)
+	source := tenant.NewRegistry(cluster)
+	requireErrorIs(t, source.RepairSettings(ctx, true), nil)
+	requireErrorIs(t, source.CancelDeleteRequest(ctx, "acme", addRequest(), time.Now(), false), nil)
+	restoreState := func(path string, isTrusted bool) (tenant.State, error) {
+		target := backups.openPath(path)
+		if err := backups.restoreBackup(target, RestoreOptions{DeletionSource: cluster, IsDeletionSourceTrusted: isTrusted}); err != nil {
+			return "", err
+		}
+		restored := tenant.NewRegistry(target)
+		err := restored.Refresh(ctx)
+		return restored.GetLifecycle("acme").State, err
+	}
+	_, err := restoreState("logs/forced", false)
+	requireErrorContains(t, err, lostID)
+	state, err := restoreState("logs/forced", true)
+	requireErrorIs(t, err, nil)
+	require.Equal(t, tenant.StateSuspended, state)
+
+	// The deletion of the tenant replaces the request.
+	requireErrorIs(t, source.DeleteTenant(ctx, "acme", time.Now(), true), nil)
+	state, err = restoreState("logs/deleted", false)
+	requireErrorIs(t, err, nil)
+	require.Equal(t, tenant.StateDeleted, state)
 }
 
 func TestDeletionSourceMustHaveEachExtensionOfARequest(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -61,10 +62,10 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 	if deletions.settings, err = tenant.NewLaterSettings(earlier, later, cluster.ID == clusterID, isDescendant); err != nil {
 		return nil, err
 	}
-	if cluster.ID != clusterID && !isTrusted {
-		if err := deletions.settings.CheckCancellations(); err != nil {
-			return nil, fmt.Errorf("%w, as after the restore of an earlier backup; only if the request was canceled, pass --force", err)
-		}
+	if unexplained := deletions.settings.ListUnexplainedRequests(); len(unexplained) > 0 && !isTrusted {
+		id := slices.Min(slices.Collect(maps.Keys(unexplained)))
+		return nil, fmt.Errorf("it lacks delete request %s of tenant %q, and has no record of its cancellation, as after a repair of the settings "+
+			"or the restore of an earlier backup; name another source, or pass --force to omit each such request and suspend its tenant", unexplained[id][0], id)
 	}
 	for _, entry := range restored.inventory.Objects {
 		id, isTenantKey := catalog.ParseKeyTenant(entry.Key)
@@ -128,6 +129,13 @@ func restoreDeletions(ctx context.Context, store bucket.Bucket, later *laterDele
 	if later != nil {
 		if err := registry.ReapplyDeletions(ctx, later.settings); err != nil {
 			return err
+		}
+		for id, requestIDs := range later.settings.ListUnexplainedRequests() {
+			if err := registry.SuspendTenant(ctx, id); err != nil {
+				return err
+			}
+			reporter.Printf("Warning: tenant %q is suspended, because --deletions-from lacks its delete requests %v without a record of their cancellation. "+
+				"They are omitted. Run 'ringlog admin tenant resume' once its owner is ready to repeat those that were not canceled.", id, requestIDs)
 		}
 		for _, id := range later.uncertainTenants {
 			if err := registry.SuspendTenant(ctx, id); err != nil {
