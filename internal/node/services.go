@@ -273,7 +273,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	}, s.client)
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.firstArrivals = firstarrival.New(firstarrival.Config{
-		Bucket: s.bucket, GetLimits: s.tenants.GetLimits, ConfirmTime: s.clock.ConfirmTime, IsCollector: s.IsUsageOwner, Logger: s.logger,
+		Bucket: s.bucket, ReadRetention: s.tenants.ReadRetention, ConfirmTime: s.clock.ConfirmTime, IsCollector: s.IsUsageOwner, Logger: s.logger,
 	})
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,

@@ -45,6 +45,15 @@ func TestResendAfterARestoreGetsTheFirstArrival(t *testing.T) {
 	})
 }
 
+func TestShortListingsHideNoArrivalFromABackup(t *testing.T) {
+	f, target := newFixture(t), buckettest.NewMemory()
+	resolveArrival(t, f.source, 7, 100)
+	short := buckettest.ShortListings{Bucket: f.source}
+	inventory := require.Value(writeBackup(t.Context(), short, f.destination, Inventory{Format: inventoryFormat}, newReporter(t)))
+	require.Value(copyEntries(t.Context(), f.destination, target, inventory.Objects, false, newReporter(t)))
+	require.Equal(t, 100, resolveArrival(t, target, 7, 200))
+}
+
 func TestRestoreFailsIfTheTargetDropsAnArrival(t *testing.T) {
 	source, destination, target := buckettest.NewMemory(), buckettest.NewMemory(), buckettest.NewMemory()
 	resolveArrival(t, source, 7, 100)

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/catalog"
 	"ringlog/internal/envelope"
+	"ringlog/internal/parallel"
 )
 
 // A tenant can have one arrival for each push of its retention, which would not fit in the inventory of a backup. So a backup or a
@@ -19,7 +22,8 @@ const (
 	packNamePrefix = "pack-"
 	hashDigitCount = 16
 	// MaxMeanPackSize bounds the mean number of objects in the packs of a tenant.
-	MaxMeanPackSize = 8192
+	MaxMeanPackSize     = 8192
+	maxParallelListings = 32
 )
 
 var packFormat = envelope.Format{Magic: "RLP", Version: 1}
@@ -41,14 +45,35 @@ func isObjectName(name string) bool {
 	return len(name) == hashDigitCount && strings.Trim(name, "0123456789abcdef") == ""
 }
 
-// ListPackKeys returns the keys of packs that cover all arrivals of each tenant that has one.
-func ListPackKeys(ctx context.Context, store bucket.Bucket) (keys []string, _ error) {
-	countsByDirectory := map[string]int{}
-	if err := store.List(ctx, KeyPrefix, func(info bucket.ObjectInfo) error {
+// countObjects returns the number of arrivals in each directory that has one. A listing across directories may end early, so it also
+// lists the directory of each tenant with a manifest that this listing omits.
+func countObjects(ctx context.Context, store bucket.Bucket) (countsByDirectory map[string]int, _ error) {
+	countsByDirectory = map[string]int{}
+	var mutex sync.Mutex
+	countObject := func(info bucket.ObjectInfo) error {
 		directory, _ := splitKey(info.Key)
+		mutex.Lock()
+		defer mutex.Unlock()
 		countsByDirectory[directory]++
 		return nil
-	}); err != nil {
+	}
+	tenantIDs, err := catalog.NewStore(catalog.Config{Bucket: store}).ListTenants(ctx)
+	if err == nil {
+		err = store.List(ctx, KeyPrefix, countObject)
+	}
+	if err != nil {
+		return nil, err
+	}
+	tenantIDs = slices.DeleteFunc(tenantIDs, func(tenantID string) bool { return countsByDirectory[formatTenantPrefix(tenantID)] > 0 })
+	return countsByDirectory, parallel.Runner{}.RunUntilError(ctx, len(tenantIDs), maxParallelListings, func(ctx context.Context, index int) error {
+		return store.List(ctx, formatTenantPrefix(tenantIDs[index]), countObject)
+	})
+}
+
+// ListPackKeys returns the keys of packs that cover all arrivals of each tenant that has one.
+func ListPackKeys(ctx context.Context, store bucket.Bucket) (keys []string, _ error) {
+	countsByDirectory, err := countObjects(ctx, store)
+	if err != nil {
 		return nil, err
 	}
 	for directory, count := range countsByDirectory {

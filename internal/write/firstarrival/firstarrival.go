@@ -19,7 +19,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/envelope"
 	"ringlog/internal/parallel"
-	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
 
@@ -39,8 +38,9 @@ var codec = document.NewCBORCodec[int64](envelope.Format{Magic: "RLT", Version: 
 
 // Config configures a Store.
 type Config struct {
-	Bucket    bucket.Bucket
-	GetLimits func(tenantID string) tenant.Limits
+	Bucket bucket.Bucket
+	// ReadRetention is that of tenant.Store.
+	ReadRetention func(ctx context.Context, tenantID string) (time.Duration, error)
 	// ConfirmTime is that of clock.Clock.
 	ConfirmTime func(ctx context.Context) (time.Time, error)
 	// IsCollector reports whether this node should delete the expired objects. Several nodes may.
@@ -109,16 +109,25 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
-// deleteExpiredObjects deletes the objects that are older than their tenant's retention, as the entries of their pushes are.
+// deleteExpiredObjects deletes the objects that are older than their tenant's longest retention, as the entries of their pushes are.
 func (s *Store) deleteExpiredObjects(ctx context.Context) error {
 	now, err := s.config.ConfirmTime(ctx)
 	if err != nil {
 		return err
 	}
-	return deleteObjects(ctx, s.config.Bucket, KeyPrefix, func(info bucket.ObjectInfo) bool {
+	var failures parallel.ErrorSummary
+	var previousID string
+	var retention time.Duration
+	failures.Add(deleteObjects(ctx, s.config.Bucket, KeyPrefix, func(info bucket.ObjectInfo) bool {
 		tenantID, isValid := catalog.ParseTenantKey(KeyPrefix, info.Key[:strings.LastIndexByte(info.Key, '/')])
-		return isValid && now.Sub(info.Modified) > s.config.GetLimits(tenantID).Retention
-	})
+		if isValid && tenantID != previousID {
+			previousID = tenantID
+			retention, err = s.config.ReadRetention(ctx, tenantID)
+			failures.Add(err)
+		}
+		return isValid && err == nil && now.Sub(info.Modified) > retention
+	}))
+	return failures.Err()
 }
 
 // DeleteTenant implements layout.Area.DeleteTenant, so that the keys of a deleted tenant do not apply to its next owner.

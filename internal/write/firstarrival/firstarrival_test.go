@@ -78,11 +78,11 @@ func TestArrivalLastsUntilItsRetentionOrTheDeletionOfItsTenant(t *testing.T) {
 	store := New(Config{
 		Bucket:      memory,
 		ConfirmTime: func(context.Context) (time.Time, error) { return time.Now().Add(48 * time.Hour), nil },
-		GetLimits: func(tenantID string) tenant.Limits {
+		ReadRetention: func(_ context.Context, tenantID string) (time.Duration, error) {
 			if strings.HasSuffix(tenantID, "Short") {
-				return tenant.Limits{Retention: 24 * time.Hour}
+				return 24 * time.Hour, nil
 			}
-			return tenant.DefaultLimits
+			return tenant.DefaultLimits.Retention, nil
 		},
 	})
 	expectedArrivals := map[string]int64{"a.Short": 2, "deleted": 2, "deleted2": 1, "Long": 1}
@@ -104,4 +104,24 @@ func TestStoredArrivalIsPartOfTheFormat(t *testing.T) {
 	pack := require.Value(EncodePack([]PackedObject{{Name: "0000000000000007", Data: data}}))
 	goldentest.RequireBytes(t, "pack-v1.bin", pack)
 	require.Equal(t, string(data), string(require.Value(DecodePack(pack))[0].Data))
+}
+
+func TestArrivalLastsForTheLongestRetentionInTheBucket(t *testing.T) {
+	memory := buckettest.NewMemory()
+	settings := require.Value(tenant.NewStore(tenant.Config{Bucket: memory}))
+	require.NoError(t, settings.Start(t.Context(), tenant.AuthHeader))
+	store := New(Config{
+		Bucket: memory, ReadRetention: settings.ReadRetention,
+		ConfirmTime: func(context.Context) (time.Time, error) { return time.Now().Add(40 * 24 * time.Hour), nil },
+	})
+	resolveArrival(t, store, "acme", 1)
+	resolveArrival(t, store, "other", 1)
+	// The collector's copy of the settings lacks this change.
+	overrides := require.Value(tenant.ParseAssignments([]string{`retention_stream=[{selector: '{app="audit"}', period: 90d}]`}))
+	require.NoError(t, tenant.NewRegistry(memory).UpdateOverrides(t.Context(), "acme", true, func(tenant.Overrides) (tenant.Overrides, error) {
+		return overrides, nil
+	}))
+	require.NoError(t, store.deleteExpiredObjects(t.Context()))
+	require.Equal(t, int64(1), resolveArrival(t, store, "acme", 2))
+	require.Equal(t, int64(2), resolveArrival(t, store, "other", 2))
 }
