@@ -5,9 +5,30 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"ringlog/internal/localcluster"
 )
+
+func TestRemovedNodeErasesItsDiskBeforeARequestIsProcessed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 4})
+	client, removed := cluster.getClient(t, 0, "acme"), cluster.Nodes[3]
+	cluster.runAdmin(t, "tenant", "set", "acme", "delete_request_cancel_period=1ms").requireExit(0)
+	var cacheFiles []string
+	waitUntil(t, "the node has cached the text", func() bool {
+		client.push(newStream(labels{"app": "shop"}, time.Now(), secretText))
+		cluster.flush(t)
+		cluster.getClient(t, 3, "acme").queryLines(secretLineQuery)
+		cacheFiles = listNodeFiles(t, removed, "object-cache")
+		return len(cacheFiles) > 0
+	})
+	cluster.runAdmin(t, "remove-node", removed.ID, "--wait").requireExit(0)
+	client.requestDeletion(secretLineQuery)
+	cluster.waitUntilProcessed(t, "acme")
+	requireEqual(t, false, slices.ContainsFunc(listNodeFiles(t, removed, "object-cache"), func(path string) bool { return slices.Contains(cacheFiles, path) }))
+	requireEqual(t, nil, cluster.findStoredText(t, secretText))
+}
 
 func TestReplacedNodeErasesItsWALWhenItReturns(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ const (
 	// diskTimeout bounds how long a node that cannot flush delays a pass.
 	diskTimeout      = time.Minute
 	maxParallelNodes = 64
+	// removedNodeTimeout bounds how long the removed nodes, most of which no longer run, delay a pass.
+	removedNodeTimeout = 5 * time.Second
 	// cacheRepetitionDelay covers a query between its read of an object that is then deleted, and its write to the cache.
 	cacheRepetitionDelay = time.Minute
 )
@@ -75,6 +78,22 @@ func selectRequiredNodes(current *ring.Ring) ([]ring.Node, error) {
 func (s *Service) checkNodes(ctx context.Context) error {
 	members, err := selectRequiredNodes(s.config.Rings.Current())
 	return errors.Join(s.callNodes(ctx, members, diskTask{Step: stepCheck}), err)
+}
+
+// eraseRemovedNodes erases the WALs of the removed nodes that still respond, and their cached objects of tenantIDs, which is sorted.
+// It follows listRequiredNodes. It ignores failures, since such a node may be stopped, and runs catchUpWithErasures otherwise.
+func (s *Service) eraseRemovedNodes(ctx context.Context, tenantIDs []string) {
+	current := s.config.Rings.Current()
+	if current == nil {
+		return
+	}
+	removed := slices.DeleteFunc(slices.Clone(current.Nodes), func(member ring.Node) bool { return member.State != ring.StateRemoved })
+	// The nodes that were removed last are the likeliest to run.
+	slices.SortFunc(removed, func(a, b ring.Node) int { return cmp.Compare(b.StateVersion, a.StateVersion) })
+	ctx, cancel := context.WithTimeout(ctx, removedNodeTimeout)
+	defer cancel()
+	tasks := []diskTask{{Step: stepEraseRecords}, {Step: stepEraseCache, Tenants: tenantIDs}}
+	_ = parallel.Runner{}.RunTasks(len(tasks), len(tasks), func(index int) error { return s.callNodes(ctx, removed, tasks[index]) })
 }
 
 func (s *Service) callNodes(ctx context.Context, members []ring.Node, task diskTask) error {

@@ -103,6 +103,7 @@ func (s *Service) finishPass(ctx context.Context, removals []*removal) {
 	}
 	slices.Sort(lastStep.Tenants)
 	if err = errors.Join(err, s.callNodes(ctx, members, lastStep)); err == nil && len(finished.Tenants) > 0 {
+		s.eraseRemovedNodes(ctx, lastStep.Tenants)
 		if err = s.config.Settings.FinishErasure(ctx, finished); err == nil {
 			s.config.Logger.Info("processed delete requests", "tenants", slices.Sorted(maps.Keys(finished.Tenants)))
 		}
