@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/backup"
+	"ringlog/internal/version"
 )
 
 const rebuildConsequences = "A rebuilt ring has new partitions. Searches get 503 until 3 nodes have joined it, all flushed lines are published,\n" +
@@ -70,8 +71,12 @@ func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isCo
 			return nil
 		})
 	}
-	if err == nil {
-		fmt.Fprintf(output, "Wrote ring version %d. Waiting nodes continue by themselves.\n", repaired.GetVersion())
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Fprintf(output, "Wrote ring version %d. Waiting nodes continue by themselves.\n", repaired.GetVersion())
+	if clusterVersion := repaired.Ring.ClusterVersion; needsRebuild && clusterVersion < version.Supported.Max {
+		fmt.Fprintf(output, "The cluster version is %d. If it was higher, repeat 'ringlog admin finalize-upgrade'.\n", clusterVersion)
+	}
+	return nil
 }
