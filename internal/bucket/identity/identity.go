@@ -117,10 +117,13 @@ func bindIdentity(ctx context.Context, store *bucket.Client, id string, checkCur
 		if current.Value.isRestoring() {
 			binding.RestoreSource = current.Value.RestoreSource
 		}
-		if binding.FirstID = ""; current.Value.ID == id {
+		if current.Value.ID == id {
 			binding.FirstID = current.Value.FirstID
+			return &binding, nil
 		}
-		return &binding, nil
+		var err error
+		binding.FirstID, err = readFirstIDCopy(ctx, store, id)
+		return &binding, err
 	})
 	return err
 }

@@ -45,10 +45,16 @@ func Restore(ctx context.Context, store *bucket.Client, source string, checkUnus
 // FirstIDFeature covers RecordFirstID.
 var FirstIDFeature = version.Feature{Name: "the first cluster ID of a moved cluster", Version: 2}
 
+// firstIDPrefix precedes a cluster ID in the key of a copy of its first ID, from which Rebind restores that.
+const firstIDPrefix = "cluster/first-id-"
+
 // RecordFirstID records in the unfinished Restore of clusterID that it is the move of source, which therefore stores no further line.
 func RecordFirstID(ctx context.Context, store bucket.Bucket, clusterID string, source Status) error {
+	firstID := cmp.Or(source.FirstID, source.ID)
+	if _, err := createOrRead(ctx, store, firstIDPrefix+clusterID, firstID); err != nil {
+		return err
+	}
 	_, err := newIDDocument(store).ReadAndUpdate(ctx, idSnapshot{}, func(current idSnapshot, _ bool) (*storedID, error) {
-		firstID := cmp.Or(source.FirstID, source.ID)
 		if err := current.Value.checkRestoring(clusterID); err != nil || current.Value.FirstID == firstID {
 			return nil, err
 		}
@@ -56,6 +62,15 @@ func RecordFirstID(ctx context.Context, store bucket.Bucket, clusterID string, s
 		return &current.Value, nil
 	})
 	return err
+}
+
+// readFirstIDCopy returns the first ID that RecordFirstID has copied for clusterID, or "" if that object is missing or corrupt.
+func readFirstIDCopy(ctx context.Context, store bucket.Bucket, clusterID string) (string, error) {
+	data, _, err := store.Get(ctx, firstIDPrefix+clusterID, "")
+	if errors.Is(err, bucket.ErrNotFound) || err == nil && validateID(string(data)) != nil {
+		return "", nil
+	}
+	return string(data), err
 }
 
 // beginRestore returns an identity whose restore is unfinished.

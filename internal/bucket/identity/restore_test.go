@@ -62,3 +62,16 @@ func TestUnfinishedRestoreStartsNoNodeAndIsContinued(t *testing.T) {
 		t.Errorf("cluster %s was restored as %s; expected the new ID that both commands returned, %s and %s", original.ID, actual, innerID, outerID)
 	}
 }
+
+func TestRebindRestoresTheFirstIDOfALostIdentity(t *testing.T) {
+	stores, ctx := newTestStores(t), t.Context()
+	store, _ := stores.openOnNewPort(stores.startStore(), "logs")
+	clusterID, err := Restore(ctx, store, "move", func(bool) error { return nil }, func(_ bucket.Bucket, clusterID string) error {
+		return RecordFirstID(ctx, store, clusterID, Status{ID: "FIRST"})
+	})
+	require.NoError(t, err)
+	for id, expected := range map[string]string{clusterID: "FIRST", "OTHER": ""} {
+		require.NoError(t, errors.Join(store.Delete(ctx, idKey), Rebind(ctx, store, id)))
+		require.Equal(t, expected, requireLoad(t, store).FirstID)
+	}
+}
