@@ -53,7 +53,9 @@ func (m *Manifest) IsEpochClosed(id ObjectID) bool { return id.Epoch < m.snapsho
 // and only add duplicates. It then closes their epochs, so that a second call without includesClosed copies nothing.
 //
 // It skips corrupt objects, and returns their keys. It then closes no epoch, so that a call after their repair adopts them.
-func (m *Manifest) AdoptUnlistedObjects(ctx context.Context, includesClosed bool, copyObject ObjectCopier) (corruptKeys []string, err error) {
+// measureCredit is the Change.MeasureCredit of the copies, which may have entries that m has removed.
+func (m *Manifest) AdoptUnlistedObjects(ctx context.Context, includesClosed bool, measureCredit CreditFunc, copyObject ObjectCopier,
+) (corruptKeys []string, err error) {
 	// A copy keeps the writer and the sequence of its source, so the copies of a failed call do not multiply the work.
 	unlisted := map[ObjectID][]Object{}
 	nextEpoch := m.snapshot.Value.Epoch + 1
@@ -97,7 +99,7 @@ func (m *Manifest) AdoptUnlistedObjects(ctx context.Context, includesClosed bool
 	})
 	if added := slices.Concat(copies...); err == nil && len(added) > 0 {
 		// Garbage collection deletes the replaced pages.
-		_, err = transaction.Commit(ctx, Change{Add: added})
+		_, err = transaction.Commit(ctx, Change{Add: added, MeasureCredit: measureCredit})
 	}
 	corruptKeys = slices.Concat(corrupt...)
 	if err == nil && len(corruptKeys) == 0 {

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/layout"
@@ -36,7 +37,14 @@ func Salvage(ctx context.Context, copied *bucket.Client, isForced bool, reporter
 		if err := salvageSettings(ctx, store, reporter); err != nil {
 			return err
 		}
-		if err := runCompactor(store, func(storage *compactor.Compactor) error { return salvageCatalog(ctx, storage, reporter) }); err != nil {
+		settings := tenant.NewRegistry(store)
+		if err := settings.Refresh(ctx); err != nil {
+			return err
+		}
+		config := compactor.Config{ReadIrrevocableDeletions: func(_ context.Context, id string) (model.Deletions, error) {
+			return append(settings.GetLifecycle(id).ListIrrevocableDeletionsWithTimes(), settings.GetExpiryDeletions(id)...), nil
+		}}
+		if err := runCompactorWithConfig(store, config, func(storage *compactor.Compactor) error { return salvageCatalog(ctx, storage, reporter) }); err != nil {
 			return err
 		}
 		for _, area := range layout.Areas {

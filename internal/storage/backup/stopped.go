@@ -100,9 +100,15 @@ func PublishStopped(ctx context.Context, store bucket.Bucket) error {
 
 // runCompactor calls run with a compactor of store that needs no node.
 func runCompactor(store bucket.Bucket, run func(*compactor.Compactor) error) error {
+	return runCompactorWithConfig(store, compactor.Config{}, run)
+}
+
+// runCompactorWithConfig sets Store and Memory of config.
+func runCompactorWithConfig(store bucket.Bucket, config compactor.Config, run func(*compactor.Compactor) error) error {
 	manager := memory.NewManager(memory.DefaultLimitBytes)
 	defer manager.Close()
-	return run(compactor.New(compactor.Config{Store: openCatalog(store), Memory: manager}))
+	config.Store, config.Memory = openCatalog(store), manager
+	return run(compactor.New(config))
 }
 
 func openCatalog(store bucket.Bucket) *catalog.Store {

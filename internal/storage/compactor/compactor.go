@@ -157,7 +157,7 @@ func New(config Config) *Compactor {
 		GetCachedRetention: config.GetCachedRetention,
 	})
 	c.Repairer = repair.New(repair.Config{
-		Store: c.store, Memory: config.Memory, Publisher: c.Publisher, Collector: c.collector,
+		Store: c.store, Memory: config.Memory, Merger: c.merger, Publisher: c.Publisher, Collector: c.collector,
 		DeletionDelay: config.DeletionDelay, ListNotices: config.ListNotices, ReportNotices: config.ReportNotices,
 		Logger: config.Logger,
 		CompactTenant: func(ctx context.Context, tenant string) error {

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/require"
 )
 
 func TestCopyInKeyOrderKeepsEveryEntry(t *testing.T) {
@@ -114,6 +117,30 @@ func TestCopyWithAMissingPageNeedsARebuildAndKeepsTheNewerObjects(t *testing.T) 
 			requireErrorNaming(t, err, key)
 			requireNoError(t, f.flusher.Rebuild(t.Context(), key))
 			f.requireEntries(1)
+		})
+	}
+}
+
+func TestAdoptedObjectWithRemovedLinesCountsOnce(t *testing.T) {
+	for name, remove := range removals {
+		t.Run(name, func(t *testing.T) {
+			runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+				f.publishRecords(f.newLines("old", 1000, 3*time.Hour), f.newLines("new", 10, time.Hour))
+				manifest := require.Value(f.flusher.store.ReadManifest(t.Context(), billedTenant))
+				data := f.readObject(f.listDataKeys()[0])
+				remove(f)
+				// The copy has the removed object, in an epoch that is still open.
+				unlisted := catalog.Object{Section: model.Section{Tenant: billedTenant}}
+				for object := range manifest.ScanObjects(t.Context(), catalog.Filter{TimeRange: model.AllTime}) {
+					unlisted.ID = object.ID
+				}
+				unlisted.ID.Epoch += 100
+				requireNoError(t, f.bucket.Put(t.Context(), unlisted.Key(), data))
+				_, err := f.flusher.CompleteCopy(t.Context())
+				requireNoError(t, err)
+				requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+				f.requireExactUsage()
+			})
 		})
 	}
 }

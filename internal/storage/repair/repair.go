@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/storage/garbage"
+	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 )
 
@@ -20,6 +21,7 @@ const maxParallelTenants = 32
 type Config struct {
 	Store         *catalog.Store
 	Memory        *memory.Manager
+	Merger        *merge.Merger
 	Publisher     *publish.Publisher
 	Collector     *garbage.Collector
 	DeletionDelay time.Duration

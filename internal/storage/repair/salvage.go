@@ -141,7 +141,8 @@ func (r *Repairer) adoptTenantObjects(ctx context.Context, tenant string) (missi
 	for _, object := range missing {
 		missingKeys = append(missingKeys, object.Key())
 	}
-	corruptKeys, err = manifest.AdoptUnlistedObjects(ctx, len(missing) > 0, func(ctx context.Context, object *catalog.Object, targetKey string) error {
+	measureCredit := r.config.Merger.NewPublicationCredit()
+	corruptKeys, err = manifest.AdoptUnlistedObjects(ctx, len(missing) > 0, measureCredit, func(ctx context.Context, object *catalog.Object, targetKey string) error {
 		if err := r.describeObject(ctx, object); err != nil {
 			return err
 		}
