@@ -70,10 +70,19 @@ func (e *expiredEntries) appendDeletion(added model.Deletion) {
 		return
 	}
 	added.ArrivalEnd = max(added.ArrivalEnd, e.Deletions.GetLastArrivalEnd()+1)
-	e.Deletions = append(slices.DeleteFunc(slices.Clone(e.Deletions), func(earlier model.Deletion) bool {
-		return earlier.HasSameSelectors(added) && added.TimeRange.ContainsRange(earlier.TimeRange)
-	}), added)
-	e.Deletions, e.Unchecked = e.Deletions[max(0, len(e.Deletions)-model.MaxExpiries):], nil
+	// The identity of stored entries may depend on each earlier deletion, so only removeUnusedDeletions makes room.
+	if kept := omitReplacedDeletions(e.Deletions, added); len(kept) < model.MaxExpiries {
+		e.Deletions, e.Unchecked = append(kept, added), nil
+	}
+}
+
+// omitReplacedDeletions returns a copy of deletions without those that one of added contains.
+func omitReplacedDeletions(deletions model.Deletions, added ...model.Deletion) model.Deletions {
+	return slices.DeleteFunc(slices.Clone(deletions), func(earlier model.Deletion) bool {
+		return slices.ContainsFunc(added, func(later model.Deletion) bool {
+			return earlier.HasSameSelectors(later) && later.TimeRange.ContainsRange(earlier.TimeRange)
+		})
+	})
 }
 
 // tenantSet has an element for defaultTenantKey, and one for each tenant whose membership differs from that.

@@ -3,7 +3,9 @@ package tenant
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -214,4 +216,35 @@ func TestLongerRetentionKeepsTheArrivalEndOfADeletionForLateCopies(t *testing.T)
 		requireNoError(t, s.HideLateCopies(t.Context(), []string{"acme"}))
 		s.lengthenAndCheck(t, newExpiryDeletion(100, 1000))
 	}
+}
+
+func TestLimitOnDeletionsRemovesNoneWithStoredEntries(t *testing.T) {
+	s, hasStoredEntries := newExpiryStore(t), map[string]bool{}
+	s.StoredEntries.FindHarmlessCutoff = func(_ context.Context, _ string, deletion model.Deletion) (int64, error) {
+		if hasStoredEntries[deletion.Query] {
+			return 0, nil
+		}
+		return deletion.TimeRange.Max, nil
+	}
+	deletions := model.Deletions{newExpiryDeletion(100, lengtheningTime)}
+	for index := range model.MaxExpiries + 1 {
+		deletion := newExpiryDeletion(100, int64(lengtheningTime+1+index))
+		deletion.Query = fmt.Sprintf(`{app="%d"}`, index)
+		deletions = append(deletions, deletion)
+	}
+	for _, deletion := range deletions[:model.MaxExpiries] {
+		s.expiries = append(s.expiries, model.Expiry{Deletion: deletion, SettingsVersion: s.GetVersion()})
+	}
+	s.lengthenAndCheck(t, deletions[:model.MaxExpiries]...)
+
+	hasStoredEntries[deletions[1].Query] = true
+	s.recordExpiry(deletions[model.MaxExpiries])
+	expected := slices.Concat(deletions[:2], deletions[3:model.MaxExpiries+1])
+	s.lengthenAndCheck(t, expected...)
+
+	for _, deletion := range expected {
+		hasStoredEntries[deletion.Query] = true
+	}
+	s.recordExpiry(deletions[model.MaxExpiries+1])
+	s.lengthenAndCheck(t, expected...)
 }

@@ -76,13 +76,53 @@ func (r *Registry) checkExpiries(ctx context.Context, expiries map[string][]mode
 	if errors.Is(publicationErr, ErrNotStarted) {
 		return nil, publicationErr
 	}
-	return r.shortenDeletions(ctx, byTenant, func(tenant string, deletion model.Deletion) (int64, error) {
+	findCutoff := func(tenant string, deletion model.Deletion) (int64, error) {
 		if publicationErr != nil {
 			return 0, publicationErr
 		}
 		// An entry with a later arrival would stay visible, but its resend would get another identity.
 		deletion.ArrivalEnd = 0
 		return r.StoredEntries.FindHarmlessCutoff(checkCtx, tenant, deletion)
+	}
+	byTenant, err := r.shortenDeletions(ctx, byTenant, findCutoff)
+	if err != nil {
+		return nil, err
+	}
+	return byTenant, r.removeUnusedDeletions(ctx, byTenant, findCutoff)
+}
+
+// removeUnusedDeletions makes room for added, by tenant, within model.MaxExpiries. It removes the oldest deletions in whose range no
+// entry is stored. It keeps those of all streams, one of which may hide the entries of a previous owner.
+func (r *Registry) removeUnusedDeletions(ctx context.Context, added map[string]model.Deletions,
+	findCutoff func(tenant string, deletion model.Deletion) (int64, error),
+) error {
+	unusedArrivalEnds := map[string][]int64{}
+	for tenant := range added {
+		kept := omitReplacedDeletions(r.content.Load().getExpiredEntries(tenant).Deletions, added[tenant]...)
+		for _, deletion := range kept {
+			if len(kept)+len(added[tenant])-len(unusedArrivalEnds[tenant]) <= model.MaxExpiries {
+				break
+			}
+			if deletion.HasSameSelectors(model.Deletion{Query: model.AllStreamsQuery}) {
+				continue
+			}
+			if cutoff, err := findCutoff(tenant, deletion); err == nil && cutoff == deletion.TimeRange.Max {
+				unusedArrivalEnds[tenant] = append(unusedArrivalEnds[tenant], deletion.ArrivalEnd)
+			}
+		}
+	}
+	if len(unusedArrivalEnds) == 0 {
+		return nil
+	}
+	return r.update(ctx, func(t *transaction) error {
+		for tenant, arrivalEnds := range unusedArrivalEnds {
+			next := t.getExpiredEntries(tenant)
+			next.Deletions = slices.DeleteFunc(slices.Clone(next.Deletions), func(deletion model.Deletion) bool {
+				return slices.Contains(arrivalEnds, deletion.ArrivalEnd)
+			})
+			t.editPage(getPageIndex(tenant)).Expired[tenant] = next
+		}
+		return nil
 	})
 }
 

@@ -1,0 +1,15 @@
+# Two edits of a long `retention_stream` doubled a resent backfill
+
+**Found by** an independent tester (a model), on the history of requests. 10 backfilled lines were resent after two edits of 32 rules for other streams, and became 20.
+
+**Cause.** The identity of a backfilled line depends on the deletion of the expiry in whose range it lies. Each edit added a deletion for every rule, and the limit
+of 64 dropped the oldest, whatever depended on it.
+
+**Fix.** At the limit, a change first removes the oldest deletions in whose range no line is stored, but none of all streams, which may hide a previous owner's lines.
+If that makes no room, the new deletion is omitted, which can only let a late copy of expired lines return.
+
+**Cost.** At the limit, the change takes one more commit, and searches the manifest once for each examined deletion.
+
+**Remains, by reading.** The first backfill into such a range can be pushed between that search and the commit. Its resend is then stored again.
+
+**Test.** `TestLimitOnDeletionsRemovesNoneWithStoredEntries`.
