@@ -64,8 +64,9 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 	}
 	if unexplained := deletions.settings.ListUnexplainedRequests(); len(unexplained) > 0 && !isTrusted {
 		id := slices.Min(slices.Collect(maps.Keys(unexplained)))
-		return nil, fmt.Errorf("it lacks delete request %s of tenant %q, and has no record of its cancellation, as after a repair of the settings "+
-			"or the restore of an earlier backup; name another source, or pass --force to omit each such request and suspend its tenant", unexplained[id][0], id)
+		return nil, fmt.Errorf("it lacks delete request %s of tenant %q, and has no record of its cancellation, as after a repair of the settings, "+
+			"the restore of an earlier backup, or a cancellation by an earlier release; name another source, or pass --force to omit each such "+
+			"request and suspend its tenant", unexplained[id][0], id)
 	}
 	for _, entry := range restored.inventory.Objects {
 		id, isTenantKey := catalog.ParseKeyTenant(entry.Key)
