@@ -86,7 +86,7 @@ func (e *Estimator) AddLine(level string, timestamp int64, line string) {
 	current.unsampledCount--
 	pattern := e.setsByLevel[level].AddLine(line)
 	if current.sampledSteps[pattern] == nil {
-		e.memoryBytes += int64(overheadBytes + 2*min(len(line), maxPrefixBytes) + wordBytes*len(pattern.words))
+		e.memoryBytes += int64(overheadBytes + 2*len(pattern.String()) + wordBytes*len(pattern.words))
 	}
 	current.sampledSteps[pattern] = append(current.sampledSteps[pattern], index)
 	current.sampleSize++

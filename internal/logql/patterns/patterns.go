@@ -12,21 +12,30 @@ import (
 
 const (
 	placeholder = "<_>"
-	// One placeholder stands for the text after maxWordCount words or maxPrefixBytes, or after the first line break.
-	maxWordCount   = 48
-	maxPrefixBytes = 1024
+	// One placeholder stands for the text after maxWordCount words, after the first line break, or from longDelimiterBytes
+	// consecutive delimiters on.
+	maxWordCount       = 48
+	longDelimiterBytes = 128
+	// maxConstantBytes bounds the words of a pattern. A word that exceeds the remainder becomes a placeholder.
+	maxConstantBytes = 1024
 	// One in wordsPerDifference words of a line may differ from its pattern.
 	wordsPerDifference = 5
 	// delimiterCharacters is the content of a character class.
-	delimiterCharacters    = `\s=:,;"'(){}\[\]|&?`
-	wordExpression         = `[^` + delimiterCharacters + `]+`
-	furtherLinesExpression = `(?:` + wordExpression + `|(?:` + wordExpression + `)?[` + delimiterCharacters + `]*\n[\s\S]*)`
-	// If maxPrefixBytes have one word at most, then that or the delimiters take half of them, which is at least 128 characters.
-	longPrefixExpression = `(?:[^` + delimiterCharacters + `]{128}|(?:` + wordExpression + `)?[` + delimiterCharacters + `]{128})[\s\S]*`
+	delimiterCharacters = `\s=:,;"'(){}\[\]|&?`
+	wordExpression      = `[^` + delimiterCharacters + `]+`
+	// furtherLinesExpression begins with delimiters that have a line break, or with longDelimiterBytes of them.
+	furtherLinesExpression = `(?:[` + delimiterCharacters + `]*\n|[` + delimiterCharacters + `]{128})[\s\S]*`
 )
 
 var (
-	wordPattern = regexp.MustCompile(wordExpression)
+	// isDelimiter is indexed by a byte.
+	isDelimiter = func() (table [256]bool) {
+		wordPattern := regexp.MustCompile(wordExpression)
+		for code := range table {
+			table[code] = !wordPattern.Match([]byte{byte(code)})
+		}
+		return table
+	}()
 	// The operand of |> has no escape for "<", and a response has none for invalid UTF-8.
 	variablePattern = regexp.MustCompile(`[0-9<\x{FFFD}]`)
 )
@@ -44,7 +53,7 @@ type wordExtent uint8
 
 const (
 	extentWord wordExtent = iota
-	// extentFurtherLines adds everything after the first line break.
+	// extentFurtherLines adds everything after the first line break or long delimiter.
 	extentFurtherLines
 	extentAnyText
 )
@@ -56,12 +65,12 @@ func (p *Pattern) FormatRegexp() string {
 	for index, word := range p.words {
 		expression := regexp.QuoteMeta(word)
 		switch isLast := index == len(p.words)-1; {
-		case isLast && p.extent == extentAnyText && index == 0 && p.delimiters[0] == "":
-			expression = `(?:` + furtherLinesExpression + `|` + longPrefixExpression + `)`
 		case isLast && p.extent == extentAnyText:
-			expression = `[\s\S]+`
+			expression = wordExpression + `[\s\S]*`
+		case isLast && p.extent == extentFurtherLines && index == 0 && p.delimiters[0] == "":
+			expression = `(?:` + wordExpression + `|(?:` + wordExpression + `)?` + furtherLinesExpression + `)`
 		case isLast && p.extent == extentFurtherLines:
-			expression = furtherLinesExpression
+			expression = wordExpression + `(?:` + furtherLinesExpression + `)?`
 		case word == placeholder:
 			expression = wordExpression
 		}
@@ -92,7 +101,13 @@ func (s Set) AddLine(line string) *Pattern {
 			return known
 		}
 	}
-	s[key] = append(s[key], added)
+	// The copies keep a pattern from retaining the whole line, or the result that holds it.
+	for _, texts := range [][]string{added.delimiters, added.words} {
+		for index, text := range texts {
+			texts[index] = strings.Clone(text)
+		}
+	}
+	s[strings.Clone(key)] = append(s[key], added)
 	return added
 }
 
@@ -114,33 +129,45 @@ func (p *Pattern) tryMerge(words []string) bool {
 	return true
 }
 
+// cutRun splits text after its leading delimiters or, unless ofDelimiters, after its leading word.
+func cutRun(text string, ofDelimiters bool) (run, rest string) {
+	length := 0
+	for length < len(text) && isDelimiter[text[length]] == ofDelimiters {
+		length++
+	}
+	return text[:length], text[length:]
+}
+
+// splitLine returns a pattern that shares memory with line. The length of a word never ends a pattern, since its expression would
+// then match every line with the same beginning.
 func splitLine(line string) *Pattern {
-	// The copy keeps a pattern from retaining the whole line, or the result that holds it.
-	line = strings.Clone(line[:min(len(line), maxPrefixBytes+1)])
-	prefix, _, hasLineBreak := strings.Cut(line[:min(len(line), maxPrefixBytes)], "\n")
-	result := &Pattern{extent: extentWord}
-	offset := 0
-	for _, bounds := range wordPattern.FindAllStringIndex(prefix, maxWordCount) {
-		word := line[bounds[0]:bounds[1]]
-		if variablePattern.MatchString(word) {
-			word = placeholder
+	result, freeBytes := &Pattern{extent: extentWord}, maxConstantBytes
+	for {
+		delimiter, rest := cutRun(line, true)
+		switch isLong := len(delimiter) >= longDelimiterBytes; {
+		case rest == "" && !isLong:
+			result.delimiters = append(result.delimiters, delimiter)
+			return result
+		case len(result.words) == maxWordCount:
+			return result.extendLastWord(extentAnyText)
+		case isLong || strings.Contains(delimiter, "\n"):
+			return result.extendLastWord(extentFurtherLines)
 		}
-		result.delimiters = append(result.delimiters, line[offset:bounds[0]])
-		result.words = append(result.words, word)
-		offset = bounds[1]
+		var word string
+		if word, line = cutRun(rest, false); len(word) > freeBytes || variablePattern.MatchString(word) {
+			word = placeholder
+		} else {
+			freeBytes -= len(word)
+		}
+		result.delimiters, result.words = append(result.delimiters, delimiter), append(result.words, word)
 	}
-	extent := extentAnyText
-	if hasLineBreak && len(result.words) < maxWordCount {
-		extent = extentFurtherLines
-	}
-	switch rest := line[offset:]; {
-	case len(line) <= maxPrefixBytes && !wordPattern.MatchString(rest):
-		result.delimiters = append(result.delimiters, rest)
-	case len(result.words) == 0:
+}
+
+// extendLastWord completes p, which lacks its last delimiter, with a placeholder for its last word and the rest of the line.
+func (p *Pattern) extendLastWord(extent wordExtent) *Pattern {
+	if len(p.words) == 0 {
 		return &Pattern{[]string{"", ""}, []string{placeholder}, extent}
-	default:
-		result.words[len(result.words)-1], result.extent = placeholder, extent
-		result.delimiters = append(result.delimiters, "")
 	}
-	return result
+	p.words[len(p.words)-1], p.delimiters, p.extent = placeholder, append(p.delimiters, ""), extent
+	return p
 }

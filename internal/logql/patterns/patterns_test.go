@@ -2,8 +2,10 @@ package patterns
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -18,7 +20,7 @@ import (
 func FuzzPatternMatchesItsLines(f *testing.F) {
 	f.Add(`{"user":"alice","a":"<b>"}`+"\r\n", `{"user":"bob","a":"\xff"}`+"\r\n")
 	f.Add("a b c d e\nf", "a b c d e")
-	f.Add(strings.Repeat("a ", maxWordCount+1), "a "+strings.Repeat("日", maxPrefixBytes))
+	f.Add(strings.Repeat("a ", maxWordCount+1), "a "+strings.Repeat("日", maxConstantBytes))
 	f.Add("", "\n a")
 	f.Fuzz(func(t *testing.T, first, second string) {
 		set := Set{}
@@ -68,6 +70,39 @@ func TestRegexpOfALongWordMatchesNoOrdinaryLine(t *testing.T) {
 		expression := regexp.MustCompile(set.AddLine(line).FormatRegexp())
 		if !expression.MatchString(line) || expression.MatchString("served the request <_>") {
 			t.Errorf("expected %s to match %.20q, and no line of several short words", expression, line)
+		}
+	}
+}
+
+// createRandomLine returns a header and a message, which may have long words, long delimiters, line breaks or many words.
+func createRandomLine(random *rand.Rand) string {
+	words := []string{"get", "put", "7", "日本", strings.Repeat("a", 1000), strings.Repeat("QUJD0", 300), strings.Repeat("日", 400)}
+	delimiters := []string{" ", " ", " ", " ", "=", ": ", " \n", strings.Repeat(" ", 100), strings.Repeat("=", 1100)}
+	line := []string{"", "2027/01/10 08:00:00 ", "[main] ", strings.Repeat("7 ", maxWordCount-2)}[random.IntN(4)]
+	for count := 1 + random.IntN(4); count > 0; count-- {
+		if line += words[random.IntN(len(words))]; count > 1 || random.IntN(4) == 0 {
+			line += delimiters[random.IntN(len(delimiters))]
+		}
+	}
+	return line
+}
+
+// Patterns are related if they have the same delimiters before each word: a placeholder matches any word.
+func TestRegexpSelectsItsOwnLinesAndNoLineOfAnUnrelatedPattern(t *testing.T) {
+	for seed := range uint64(10) {
+		random, set, patterns := rand.New(rand.NewPCG(seed, 0)), Set{}, map[string]*Pattern{}
+		for range 40 {
+			line := createRandomLine(random)
+			patterns[line] = set.AddLine(line)
+		}
+		for _, pattern := range patterns {
+			expression := regexp.MustCompile(pattern.FormatRegexp())
+			for line, other := range patterns {
+				isRelated := slices.Equal(pattern.delimiters[:len(pattern.words)], other.delimiters[:len(other.words)])
+				if isMatch := expression.MatchString(line); isMatch && !isRelated || !isMatch && other == pattern {
+					t.Fatalf("seed %d: the match of the pattern %.200q with %.200q, of the pattern %.200q, is %t", seed, pattern, line, other, isMatch)
+				}
+			}
 		}
 	}
 }

@@ -21,3 +21,7 @@
 
 A second tester found that one line of a single word of over 1,024 bytes then merged all rows, since its expression matched any text. Its Exclude had always hidden every line.
 That expression now requires a long word, or a long run of delimiters (`TestRegexpOfALongWordMatchesNoOrdinaryLine`, which failed without the fix).
+
+A third tester found the same after any header, such as a timestamp. The cause of both was that a pattern ended after 1,024 bytes of its line, with a placeholder for any text.
+Now the length of a word never ends a pattern: a long word is one placeholder, like a word with a digit. A run of 128 delimiters ends it as a line break does.
+**Cost.** The first 48 words of a sampled line are scanned whatever their length. **Test.** `TestRegexpSelectsItsOwnLinesAndNoLineOfAnUnrelatedPattern`, which failed without the fix.
