@@ -95,11 +95,8 @@ func (s *fieldSample) addEntry(entry *logql.Entry) {
 	for _, label := range entry.Metadata {
 		s.addValue("", logql.Field{Name: label.Name, Value: label.Value})
 	}
-	parser, fields := logql.ExtractFields([]byte(entry.Line))
+	parser, fields := logql.ExtractFields([]byte(entry.Line), entry.ListStoredNames()...)
 	for _, field := range fields {
-		for entry.HasStoredLabel(field.Name) {
-			field.Name += model.CollisionSuffix
-		}
 		s.addValue(parser, field)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/require"
 	"ringlog/internal/status"
 )
 
@@ -121,4 +122,32 @@ func TestFieldSampleDoesNotWaitForTheMemoryOfItsOwnEntries(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestDetectedFieldsWithCollidingNamesAreThoseOfTheParser(t *testing.T) {
+	stored := model.Entry{Metadata: model.AppendMetadataPair(nil, "pod", "metadata")}
+	materialize := func(stages string) *logql.Entry {
+		processor := require.Value(logql.Parse(`{app="shop"} ` + stages)).Log.NewProcessor()
+		processor.ListsRemovedNames = true
+		processor.SetStream(model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: "shop"}, {Name: "detected_level", Value: "x"}, {Name: "pod", Value: "a"}}))
+		return new(processor.Materialize(&stored))
+	}
+	for line, parser := range map[string]string{
+		`{"app_extracted":"1","app":"2","pod":"3","detected_level":"4"}`: "json", `app=1 app_extracted=2 pod=3 detected_level=4`: "logfmt",
+	} {
+		stored.Line = []byte(line)
+		for _, stages := range []string{"", "| keep app", "| drop pod_extracted", "| " + parser} {
+			sample, actual := fieldSample{fields: map[string]*detectedField{}}, model.Labels{}
+			sample.addEntry(materialize(stages))
+			for _, name := range getFirstKeys(sample.fields, defaultFieldLimit) {
+				if field := sample.fields[name]; field.Parsers != nil {
+					require.Equal(t, []any{1, parser == "json"}, []any{field.Cardinality, field.JSONPath != nil})
+					named := fieldSample{fields: map[string]*detectedField{}, listedName: name, listedValues: map[string]struct{}{}}
+					named.addEntry(materialize(stages))
+					actual = append(actual, model.Label{Name: name, Value: getFirstKeys(named.listedValues, 1)[0]})
+				}
+			}
+			require.Equal(t, materialize("| "+parser).Parsed, actual)
+		}
+	}
 }

@@ -160,7 +160,9 @@ func parseSelector(text string, maxBytes int) (model.Selector, error) {
 func classifyError(err error) error { return &status.Error{Code: status.InvalidArgument, Cause: err} }
 
 // ExtractFields returns the fields of a JSON or logfmt line, sorted by name. See pipeline.ExtractFields.
-func ExtractFields(line []byte) (parser string, fields []Field) { return pipeline.ExtractFields(line) }
+func ExtractFields(line []byte, storedNames ...string) (parser string, fields []Field) {
+	return pipeline.ExtractFields(line, storedNames...)
+}
 
 // EstimateLabelBytes approximates the memory of labels.
 func EstimateLabelBytes(labels model.Labels) int { return pipeline.EstimateLabelBytes(labels) }

@@ -20,7 +20,7 @@ type jsonFlattener struct {
 	name []byte
 	keys [][]byte
 	// observe, if not nil, is called for each extracted field.
-	observe func(name []byte, keys [][]byte)
+	observe func(keys [][]byte)
 }
 
 func newJSONFlattener(needed projection) stage { return (&jsonFlattener{needed: needed}).run }
@@ -69,7 +69,7 @@ func (f *jsonFlattener) flattenObject(s *state) bool {
 		if arenaBytes := s.getArenaBytes(); !s.add(s.store(f.name), value.decode(s), categoryParsed) {
 			s.truncateArena(arenaBytes)
 		} else if f.observe != nil {
-			f.observe(f.name, f.keys)
+			f.observe(f.keys)
 		}
 		if f.needed.isComplete(s) || s.isOverLimit() {
 			return true

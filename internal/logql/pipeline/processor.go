@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"slices"
-	"strings"
 
 	"ringlog/internal/model"
 )
@@ -34,10 +33,13 @@ func (e *Entry) EstimateBytes() int {
 	return size
 }
 
-// HasStoredLabel reports whether a parser would rename a field with name. It needs e.RemovedNames.
-func (e *Entry) HasStoredLabel(name string) bool {
-	_, isRemoved := slices.BinarySearch(e.RemovedNames, name)
-	return isRemoved || e.Stream.Get(name) != "" || e.Metadata.Get(name) != ""
+// ListStoredNames returns the names for which a parser would rename a field. It needs e.RemovedNames.
+func (e *Entry) ListStoredNames() []string {
+	names := slices.Clone(e.RemovedNames)
+	for _, stored := range slices.Concat(e.Stream, e.Metadata) {
+		names = append(names, stored.Name)
+	}
+	return names
 }
 
 // EstimateLabelBytes approximates the memory of labels.
@@ -58,6 +60,8 @@ type Processor struct {
 	filter   *program
 	// full is created by the first Materialize.
 	full *program
+	// namesLoader loads all labels. It is created by the first listRemovedNames.
+	namesLoader *loader
 	// predicate is created by the first FilterRows.
 	predicate *predicate
 	// streams holds all labels of recently materialized streams, by key.
@@ -145,17 +149,16 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 // listRemovedNames returns the sorted names of the labels of stored that materialized lacks. The loader omits those that no
 // stage reads or keeps, so the state does not show them.
 func (p *Processor) listRemovedNames(stored *model.Entry, materialized *Entry) (names []string) {
-	addName := func(name string) {
-		if !materialized.HasStoredLabel(name) {
+	if p.namesLoader == nil {
+		p.namesLoader = new(newLoader(projection{all: true}))
+	}
+	var initial state
+	p.namesLoader.setStream(p.key)
+	p.namesLoader.load(&initial, stored)
+	for _, current := range initial.labels {
+		if name := string(current.name); materialized.Stream.Get(name) == "" && materialized.Metadata.Get(name) == "" {
 			names = append(names, name)
 		}
-	}
-	addName(model.DetectedLevelLabel)
-	for _, label := range p.key.Labels() {
-		addName(strings.Clone(label.Name))
-	}
-	for name := range stored.Metadata.All() {
-		addName(string(name))
 	}
 	slices.Sort(names)
 	return names

@@ -8,3 +8,7 @@ An independent tester (a model), following leads, got the field `app` for `{app=
 **Fix.** The query also returns the names of the stored labels that its stages removed. A field keeps the set of types that all its values have.
 
 **Cost.** None for other queries. **Test.** `TestDetectedFieldsHaveTheNamesAndTypesThatAFilterAccepts`.
+
+**Colliding names.** A second tester found two remainders: the name was wrong if a stage had removed metadata that was itself renamed, and a line with `app` and `app_extracted`
+counted both values. The endpoint had its own copy of the rule for collisions. It now uses the loader and the parser of a query.
+**Test.** `TestDetectedFieldsWithCollidingNamesAreThoseOfTheParser`, which failed without the fix.
