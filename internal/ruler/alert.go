@@ -70,6 +70,15 @@ func (s alertSet) measureBytes() (size int) {
 	return size
 }
 
+func (s alertSet) hasPending() bool {
+	for _, alert := range s {
+		if alert.State == statePending {
+			return true
+		}
+	}
+	return false
+}
+
 // delayPending returns s after a period of duration that does not count toward `for`.
 func (s alertSet) delayPending(duration time.Duration) alertSet {
 	if duration <= 0 {

@@ -82,6 +82,8 @@ type testCluster struct {
 	queriesNeedBucket atomic.Bool
 	// bucketLatency is the time.Duration that each request to the bucket takes in addition to requestLatency.
 	bucketLatency atomic.Int64
+	// queryDelays holds, by expression, the time.Duration that a query takes in addition to requestLatency.
+	queryDelays sync.Map
 	// hasDamagedSettings makes canReadBucket false.
 	hasDamagedSettings atomic.Bool
 
@@ -238,8 +240,11 @@ func (n *testNode) List(ctx context.Context, prefix string, visit func(bucket.Ob
 	return n.Bucket.List(ctx, prefix, visit)
 }
 
-func (n *testNode) runQuery(_ context.Context, _, expression string, instant time.Time) (result logql.Result, _ error) {
+func (n *testNode) runQuery(ctx context.Context, _, expression string, instant time.Time) (result logql.Result, _ error) {
 	time.Sleep(requestLatency)
+	if delay, exists := n.cluster.queryDelays.Load(expression); exists {
+		wait.Sleep(ctx, delay.(time.Duration))
+	}
 	if n.waitWhilePaused(); n.peerLoss.isOn.Load() || n.bucketLoss.isOn.Load() && n.cluster.queriesNeedBucket.Load() {
 		return result, errCutOff
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -247,4 +248,116 @@ func TestDeliveryErrorsOmitTheSecretsOfTheURL(t *testing.T) {
 		}
 		server.Close()
 	}
+}
+
+// setQueryDelay makes the queries of expression take delay on every node.
+func (c *testCluster) setQueryDelay(expression string, delay time.Duration) {
+	c.queryDelays.Store(expression, delay)
+}
+
+func TestSlowRuleDoesNotChangeWhenTheOtherAlertsOfItsGroupFire(t *testing.T) {
+	for _, slowRule := range []Rule{{Alert: "B", Expression: timeoutExpression}, {Record: "slow", Expression: "1"}} {
+		for _, delay := range []time.Duration{3 * time.Second, 40 * time.Second} {
+			// Each numbered pod is absent for 1 s in every 15 s.
+			runCluster(t, func(instant time.Time) []string {
+				pods := []string{"a"}
+				for phase := range int64(15) {
+					if instant.Unix()%15 != phase {
+						pods = append(pods, strconv.FormatInt(phase, 10))
+					}
+				}
+				return pods
+			}, func(c *testCluster) {
+				group := newGroupWithInterval(time.Second)
+				group.Rules[0].For = prometheusmodel.Duration(3 * time.Minute)
+				group.Rules = append(group.Rules, slowRule)
+				c.setQueryDelay(slowRule.Expression, delay)
+				c.storeGroup(group)
+				time.Sleep(3*time.Minute + 4*delay + maxCatchUpDelay)
+				c.requireUnexpiredAlert("a")
+				time.Sleep(10 * time.Minute)
+				for _, item := range c.listNotifications("first.invalid") {
+					require.Equal(c.t, "a", item.Labels["pod"])
+				}
+			})
+		}
+	}
+}
+
+func TestEditSendsNoSecondSampleForATimestamp(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newTestGroup(0)
+		c.storeGroup(group)
+		evaluationTime := getSchedule(group).getFollowingTime(time.Now().Add(time.Minute))
+		time.Sleep(time.Until(evaluationTime) + time.Second)
+		group = newTestGroup(1)
+		group.Rules = append(group.Rules, Rule{Record: "added", Expression: "2"})
+		c.storeGroup(group)
+		time.Sleep(time.Minute)
+		require.Equal(c.t, [][]float64{{0, 2}, {1, 2}}, [][]float64{c.getSamples(evaluationTime), c.getSamples(evaluationTime.Add(testInterval))})
+	})
+}
+
+// The alert ends in the group "short", and fires in "long", whose evaluations are slow.
+func TestAlertThatFiresInAnotherGroupIsNotResolved(t *testing.T) {
+	short, long := newGroupWithInterval(time.Second), newGroupWithInterval(10*time.Second)
+	short.Name, long.Name, long.Rules[0].Expression = "short", "long", "slow"
+	long.Rules[0].KeepFiringFor = prometheusmodel.Duration(10 * time.Minute)
+	for name, run := range map[string]func(c *testCluster, endAlert func()){
+		"edit": func(c *testCluster, endAlert func()) {
+			c.storeGroup(long)
+			time.Sleep(30 * time.Second)
+			endAlert()
+			time.Sleep(30 * time.Second)
+			for _, group := range []Group{long, short} {
+				group.Limit = 5
+				c.storeGroup(group)
+			}
+		},
+		"takeover": func(c *testCluster, endAlert func()) {
+			c.storeGroup(long)
+			time.Sleep(30 * time.Second)
+			c.nodes[0].stop()
+			endAlert()
+		},
+		"handback": func(c *testCluster, endAlert func()) {
+			initial := long
+			initial.Rules = []Rule{long.Rules[0]}
+			initial.Rules[0].For = prometheusmodel.Duration(time.Minute)
+			c.storeGroup(initial)
+			time.Sleep(30 * time.Second)
+			c.nodes[0].pause.set(true)
+			time.Sleep(90 * time.Second)
+			endAlert()
+			time.Sleep(20 * time.Second)
+			c.nodes[0].pause.set(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var endTime atomic.Pointer[time.Time]
+			runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
+				c.setQueryDelay("slow", 4*time.Second)
+				c.storeGroup(short)
+				run(c, func() { endTime.Store(new(time.Now().Add(time.Second))) })
+				time.Sleep(2 * time.Minute)
+				require.Equal(c.t, []bool{true}, c.listStates("a"))
+				time.Sleep(10 * time.Minute)
+				require.Equal(c.t, []bool{true, false}, c.listStates("a"))
+			})
+		})
+	}
+}
+
+func TestTakeoverSendsAResolutionWhileAnotherGroupHangs(t *testing.T) {
+	var endTime atomic.Pointer[time.Time]
+	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
+		c.setQueryDelay("1", 5*time.Minute)
+		c.storeGroup(Group{Name: "slow", Rules: []Rule{{Alert: "B", Expression: "1"}}})
+		c.storeGroup(newGroupWithInterval(time.Second))
+		time.Sleep(10 * time.Second)
+		c.nodes[0].pause.set(true)
+		endTime.Store(new(time.Now()))
+		time.Sleep(takeoverTimeout + maxCatchUpDelay)
+		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
+	})
 }

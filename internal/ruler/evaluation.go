@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,12 +52,7 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 	if !isCatchUp || g.unpublishedDuration > maxCatchUpDelay {
 		g.publishState(ctx)
 	}
-	for index, rule := range rules {
-		if rule.Record != "" && ctx.Err() == nil {
-			outcomes[index] = g.evaluateRecordingRule(ctx, rule, evaluationTime)
-		}
-	}
-	if ctx.Err() != nil {
+	if g.evaluateRecordingRules(ctx, rules, evaluationTime, outcomes); ctx.Err() != nil {
 		return
 	}
 	for _, outcome := range outcomes {
@@ -69,6 +65,7 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 // evaluateAlertingRules advances state to evaluationTime, unless ctx ends. `for` counts only the time that queries have covered.
 func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, evaluationTime time.Time, outcomes []ruleOutcome) {
 	next, evaluatedSince, hasFailedQuery := groupAlerts{}, map[string]time.Time{}, false
+	backfillBudget := g.group.getInterval()
 	for index, key := range g.ruleKeys {
 		rule := rules[index]
 		if rule.Alert == "" || ctx.Err() != nil {
@@ -80,8 +77,12 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 			// The duration of a failed query covers no time, and does not show that the group is overloaded.
 			unevaluatedDuration = max(evaluationTime.Sub(g.state.time)-g.group.getInterval(), 0)
 		}
-		alerts, outcome := g.evaluateAlertingRule(ctx, rule, g.state.alerts[key].delayPending(unevaluatedDuration), evaluationTime)
+		previous, backfillTime := g.state.alerts[key].delayPending(unevaluatedDuration), time.Now()
+		previous = g.backfillRule(ctx, rule, index, previous, g.state.time.Add(unevaluatedDuration), evaluationTime, backfillBudget)
+		backfillBudget -= time.Since(backfillTime)
+		alerts, outcome := g.evaluateAlertingRule(ctx, rule, previous, evaluationTime)
 		g.successCounts[index]++
+		g.ruleDurations[index] = [2]time.Duration{outcome.duration, g.ruleDurations[index][0]}
 		if outcomes[index] = outcome; outcome.err != nil && !errors.Is(outcome.err, errSeriesLimit) {
 			g.successCounts[index] = 0
 			alerts = g.state.alerts[key].delayPending(evaluationTime.Sub(g.state.time))
@@ -104,6 +105,28 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 			g.state.evaluatedTime = evaluationTime
 		}
 	}
+}
+
+// backfillRule returns alerts, which are as of coveredTime, as of the interval before evaluationTime. An overloaded group has skipped
+// the evaluations in between. A rule that is itself slower than the interval counts its own duration toward `for`. Any other one performs
+// them while it has pending alerts, for up to budget. The remaining time does not count.
+func (g *groupRunner) backfillRule(ctx context.Context, rule Rule, index int, alerts alertSet, coveredTime, evaluationTime time.Time,
+	budget time.Duration,
+) alertSet {
+	interval, deadline := g.group.getInterval(), time.Now().Add(budget)
+	endTime := evaluationTime.Add(-interval)
+	if duration := slices.Min(g.ruleDurations[index][:]); duration > interval {
+		return alerts.delayPending(endTime.Sub(coveredTime) - duration)
+	}
+	for coveredTime.Before(endTime) && alerts.hasPending() && time.Now().Before(deadline) {
+		skippedTime := g.getFollowingTime(coveredTime)
+		next, outcome := g.evaluateAlertingRule(ctx, rule, alerts, skippedTime)
+		if outcome.err != nil {
+			break
+		}
+		alerts, coveredTime = next, skippedTime
+	}
+	return alerts.delayPending(endTime.Sub(coveredTime))
 }
 
 // evaluateAlertingRule returns no alerts with an error.

@@ -51,6 +51,8 @@ type groupRunner struct {
 	textErr error
 	// durations are those of the last two evaluations.
 	durations [2]time.Duration
+	// ruleDurations holds, by the index of an alerting rule, the durations of its last two evaluations.
+	ruleDurations [][2]time.Duration
 	// successCounts holds, by the index of a rule, the number of its evaluations since its last failure.
 	successCounts []int
 	// stop ends run and waits for it.
@@ -64,6 +66,9 @@ type groupResources struct {
 	state                                     groupState
 	ruleMemory, alertMemory, resolutionMemory allocation
 	sampleQueues                              map[string]*sampleQueue
+	// isRecorded holds the recording rules that have queued their samples of recordedTime, by name, labels and occurrence.
+	isRecorded   map[string]bool
+	recordedTime time.Time
 	// unpublishedDuration is the time in evaluations since the last publishState.
 	unpublishedDuration time.Duration
 	// sentTimes holds, by the URL of an Alertmanager, the time.Time of the last state that it has received.
@@ -90,6 +95,7 @@ func (r *groupResources) releaseMemory() {
 func (t *tenantRunner) newGroupRunner(id groupID, group Group, resources *groupResources) *groupRunner {
 	g := &groupRunner{tenantRunner: t, groupResources: resources, id: id, group: group, ruleKeys: getRuleKeys(group.Rules), changeSignal: wait.NewSignal()}
 	g.text, g.successCounts = describeText(group), make([]int, len(group.Rules))
+	g.ruleDurations = make([][2]time.Duration, len(group.Rules))
 	g.retainText()
 	g.workers.logger = t.config.Logger.With("tenant", t.tenant, "namespace", id.namespace, "group", id.name)
 	g.workers.signals = map[workerID]wait.Signal{}
@@ -192,6 +198,7 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 	changeCount, err := g.store.loadChange(ctx, func(object storedAlerts, etag bucket.ETag, isFirstRead bool) {
 		if object.Time.After(g.state.copyTime) {
 			g.adoptAlerts(object)
+			g.state.adoptionTime = g.config.Clock.Now()
 		} else if object.Time.IsZero() && etag != g.state.initialETag && (!isFirstRead || g.state.initialETag != "") {
 			// The group was deleted and created again.
 			g.state = groupState{time: g.state.time}
@@ -203,6 +210,7 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 	})
 	if copied := g.store.copied.Swap(nil); copied != nil && !g.isFromEarlierGroup(copied) {
 		g.adoptCopy(copied)
+		g.state.adoptionTime = g.config.Clock.Now()
 	}
 	last := g.last.Load()
 	g.last.Store(&evaluation{last.time, g.state.alerts, last.outcomes})

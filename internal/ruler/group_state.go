@@ -37,6 +37,8 @@ type groupState struct {
 	evaluatedTime time.Time
 	// adoptedTime is that of the latest alerts of another node that the state has taken in, and copyTime that of the latest copy.
 	adoptedTime, copyTime time.Time
+	// adoptionTime is when the state has last taken in the alerts or resolutions of another node.
+	adoptionTime time.Time
 	// initialETag is that of the object from resetAlerts, if the state derives from it. It distinguishes groups with one name.
 	initialETag bucket.ETag
 	// evaluatedSince holds, for each rule whose last query has succeeded on this node, the time from which every due one has.

@@ -23,6 +23,8 @@ const (
 	alertLifetime = 4 * resendInterval
 	// replayDuration is how long a replayed alert fires before its resolution is sent, so that Alertmanager can notify.
 	replayDuration = time.Second
+	// holdPollInterval is how often a sender checks whether it must still hold its resolutions.
+	holdPollInterval = 100 * time.Millisecond
 	// savePollInterval is how often a replay checks whether its state is stored.
 	savePollInterval = 20 * time.Millisecond
 
@@ -118,19 +120,41 @@ func omitFiringAlerts(resolutions map[string]resolution, group groupAlerts) {
 	}
 }
 
+// mustHoldResolutions reports whether state comes from another node, and another group has yet to reach the time of that adoption.
+// An alert may fire there without this node knowing it. After maxCatchUpDelay, that group has at least loaded its alerts.
+func (s *alertSender) mustHoldResolutions(state *groupState) bool {
+	if len(state.resolutions) == 0 || s.config.Clock.Now().Sub(state.adoptionTime).Abs() >= maxCatchUpDelay {
+		return false
+	}
+	for id, other := range s.getGroups() {
+		if published := other.published.Load(); id != s.id && (published == nil || published.time.Before(other.getEvaluationTime(state.adoptionTime))) {
+			return true
+		}
+	}
+	return false
+}
+
 // listNotifications omits each resolution whose labels fire again, in any group: Alertmanager knows an alert only by its labels.
 // It turns each unsent resolution into a firing alert, since Alertmanager ignores an alert that it receives only as resolved.
 func (s *alertSender) listNotifications(state *groupState) (notifications []notification, isReplay bool) {
 	resolutions := maps.Clone(state.resolutions)
 	omitFiringAlerts(resolutions, state.alerts)
+	s.isHoldingResolutions = s.mustHoldResolutions(state)
 	for _, other := range s.getGroups() {
-		if published := other.published.Load(); published != nil {
+		published := other.published.Load()
+		if published != nil {
 			omitFiringAlerts(resolutions, published.alerts)
+		}
+		if published == nil || published.changeCount != other.store.changeCount.Load() {
+			// The group has yet to publish the alerts that it has inherited or loaded.
+			omitFiringAlerts(resolutions, other.last.Load().alerts)
 		}
 	}
 	for _, item := range resolutions {
 		if item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) && !s.isOutdated(state) {
 			item.EndsAt, isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), true
+		} else if s.isHoldingResolutions {
+			continue
 		}
 		notifications = append(notifications, item.notification)
 	}
@@ -151,6 +175,8 @@ type alertSender struct {
 	baseURL    *url.URL
 	sentDigest uint64
 	sendTime   time.Time
+	// isHoldingResolutions is set if the last delivery has omitted them because of mustHoldResolutions.
+	isHoldingResolutions bool
 	// hasRestarted is set if the current delivery has already discarded a confirmed state.
 	hasRestarted bool
 	// isCopyCurrent is set if another evaluator has answered during the last getConfirmedState.
@@ -167,7 +193,11 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 		return noRepetition, nil
 	}
 	if delay := resendInterval - time.Since(s.sendTime); digest == s.sentDigest && delay > 0 {
-		return delay, nil
+		if !s.isHoldingResolutions {
+			return delay, nil
+		} else if s.mustHoldResolutions(state) {
+			return holdPollInterval, nil
+		}
 	}
 	if delay := s.getSuccessorDelay(state); delay > 0 {
 		return delay, nil
@@ -206,7 +236,7 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	s.sentDigest, s.sendTime = state.getNotificationDigest(), sendTime
-	return max(resendInterval-time.Since(sendTime), 0), nil
+	return 0, nil
 }
 
 func (s *alertSender) getSentTime() time.Time {

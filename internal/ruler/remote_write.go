@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,28 @@ var (
 	errHeldSamples   = errors.New("the samples are discarded, because the operator has not confirmed the restore of this cluster")
 	errRemoteWrite   = errors.New("the remote-write receiver did not accept the samples; the node's log has the cause")
 )
+
+// evaluateRecordingRules sets the outcomes of the recording rules. An edit repeats the last evaluation, but a receiver refuses a second
+// value for a timestamp, so a rule that has recorded evaluationTime only runs its query.
+func (g *groupRunner) evaluateRecordingRules(ctx context.Context, rules []Rule, evaluationTime time.Time, outcomes []ruleOutcome) {
+	if !g.recordedTime.Equal(evaluationTime) {
+		g.recordedTime, g.isRecorded = evaluationTime, map[string]bool{}
+	}
+	counts := map[string]int{}
+	for index, rule := range rules {
+		if rule.Record == "" || ctx.Err() != nil {
+			continue
+		}
+		hash := hashValues(rule.Record, rule.Labels)
+		counts[hash]++
+		if key := hash + strconv.Itoa(counts[hash]); g.isRecorded[key] {
+			outcomes[index] = g.evaluateRule(ctx, rule, evaluationTime, func([]logql.Series, func()) error { return nil })
+		} else {
+			outcomes[index] = g.evaluateRecordingRule(ctx, rule, evaluationTime)
+			g.isRecorded[key] = outcomes[index].err == nil
+		}
+	}
+}
 
 // evaluateRecordingRule queues the samples for each receiver.
 func (g *groupRunner) evaluateRecordingRule(ctx context.Context, rule Rule, evaluationTime time.Time) ruleOutcome {
@@ -102,7 +125,9 @@ func (g *groupRunner) sendSamples(ctx context.Context, queue *sampleQueue) (time
 
 func (r *groupResources) dropSamplesAfter(instant time.Time) {
 	for _, queue := range r.sampleQueues {
-		queue.dropAfter(instant)
+		if queue.dropAfter(instant) {
+			clear(r.isRecorded)
+		}
 	}
 }
 

@@ -69,17 +69,18 @@ func (q *sampleQueue) removeOldest() {
 }
 
 // dropAfter drops the requests of the evaluations that began after instant.
-func (q *sampleQueue) dropAfter(instant time.Time) {
+func (q *sampleQueue) dropAfter(instant time.Time) (hasDropped bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	index := slices.IndexFunc(q.requests, func(request *sampleRequest) bool { return request.startTime.After(instant) })
 	if index < 0 {
-		return
+		return false
 	}
 	retained := slices.Clone(q.requests[:index])
 	q.requests = q.requests[index:]
 	q.dropWhile(func(*sampleRequest) bool { return true })
 	q.requests = retained
+	return true
 }
 
 // getOldest returns nil if no request is left within maxSampleAge.

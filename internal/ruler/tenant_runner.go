@@ -246,12 +246,18 @@ func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot
 					delete(removed, id)
 				}
 			}
-			groups[id] = t.replaceRunner(ctx, removed[id], id, group, held.findGroup(id))
+			groups[id] = t.replaceRunner(removed[id], id, group, held.findGroup(id))
 			delete(removed, id)
 		}
 	}
 	t.groups.Store(&groups)
 	t.runningVersion.Store(current.Version)
+	// A runner's resolutions depend on the other groups, so it starts only now.
+	for _, runner := range groups {
+		if runner.stop == nil {
+			runner.stop = startTask(ctx, runner.run)
+		}
+	}
 	if slices.ContainsFunc(slices.Collect(maps.Values(groups)), func(runner *groupRunner) bool { return !runner.text.isResident }) {
 		t.documents.Set(documentKey{t.tenant, current.Version}, current.Value, current.Value.measureBytes())
 	}
@@ -263,8 +269,8 @@ func (t *tenantRunner) applyRules(ctx context.Context, current document.Snapshot
 	return removedKeys
 }
 
-// replaceRunner returns a started runner of group, with the state of previous, which may be nil, as may copied.
-func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner, id groupID, group Group, copied *groupCopy) (runner *groupRunner) {
+// replaceRunner returns previous if it runs group, or else a runner with its state that has not started. previous and copied may be nil.
+func (t *tenantRunner) replaceRunner(previous *groupRunner, id groupID, group Group, copied *groupCopy) (runner *groupRunner) {
 	switch {
 	case previous == nil:
 		runner = t.newGroupRunner(id, group, t.newGroupResources(id))
@@ -285,6 +291,5 @@ func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner,
 		runner = t.newGroupRunner(id, group, previous.groupResources)
 		runner.needsCatchUp = previous.needsCatchUp && previous.group.getInterval() == group.getInterval()
 	}
-	runner.stop = startTask(ctx, runner.run)
 	return runner
 }
