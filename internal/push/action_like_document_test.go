@@ -3,12 +3,12 @@ package push
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"ringlog/internal/knownbug"
 )
 
 // Large pushes are decoded one at a time, so the decoding time of one is the delay of another tenant's.
@@ -31,14 +31,38 @@ func TestBulkDocumentsThatBeginLikeAnActionAreDecodedLikeOthers(t *testing.T) {
 		return minDuration
 	}
 	baseline := measureDecodeTime("order")
-	checkDecodeTime := func(firstKey string) error {
+	for _, firstKey := range []string{"event", "index"} {
 		if duration := measureDecodeTime(firstKey); duration > maxSlowdown*baseline {
-			return fmt.Errorf("documents with the first key %q take %s, and others %s", firstKey, duration, baseline)
+			t.Errorf("documents with the first key %q take %s, and others %s", firstKey, duration, baseline)
 		}
-		return nil
 	}
-	if err := checkDecodeTime("event"); err != nil {
-		t.Fatal(err)
+}
+
+func TestActionLinesAreThoseOfTheirGrammar(t *testing.T) {
+	const (
+		value     = `\s*:\s*("([^"\\]|\\.)*"|[^\s",{}]+)\s*`
+		parameter = `\s*"(_\w+|routing|version)"` + value
+	)
+	grammar := regexp.MustCompile(`^\{\s*"(index|create|update|delete)"\s*:\s*\{(\s*|` +
+		`(` + parameter + `,)*\s*"_(index|id|type)"` + value + `(,` + parameter + `)*)\}\s*\}$`)
+	examples := []string{`{"index":{}}`, `{"update":{"_id":7}}`, `{ "create" : { "routing" : "a\"b\\" , "_index" : null , "_x1" : "" } }`, `{"delete":{"version":1}}`}
+	fragments := []string{"", " ", "\t", `"`, `\`, ",", ":", "{", "}", "[", "_", "a", "-", "é", `"_id":1`, `,"status":2`}
+	random, actionCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 20_000 {
+		line := examples[random.IntN(len(examples))]
+		for range random.IntN(3) {
+			start := 1 + random.IntN(len(line)-1)
+			line = line[:start] + fragments[random.IntN(len(fragments))] + line[start+random.IntN(2):]
+		}
+		isExpected := grammar.MatchString(line)
+		if isActionLine([]byte(line)) != isExpected {
+			t.Fatalf("isActionLine(%q) is %t, expected %t", line, !isExpected, isExpected)
+		}
+		if isExpected {
+			actionCount++
+		}
 	}
-	knownbug.Expect(t, "Bulk documents that begin like an action line are slow", func() error { return checkDecodeTime("index") })
+	if actionCount == 0 {
+		t.Error("no generated line is an action")
+	}
 }

@@ -2,9 +2,7 @@ package push
 
 import (
 	"errors"
-	"regexp"
 	"slices"
-	"strings"
 
 	"ringlog/internal/status"
 )
@@ -26,21 +24,11 @@ const (
 	actionDelete
 )
 
-const (
-	actionValue     = `\s*:\s*("([^"\\]|\\.)*"|[^\s",{}]+)\s*`
-	actionParameter = `\s*"(_\w+|routing|pipeline|version|version_type|if_seq_no|if_primary_term|retry_on_conflict|require_alias|require_data_stream)"` + actionValue
-)
-
 var (
 	elasticsearchLabelNames = []string{indexLabel}
 
 	errUnsupportedAction = errors.New(`the actions "update" and "delete" are not supported; expected "index" or "create"`)
 	errLongDocumentID    = errors.New(`"_id" exceeds the limit of 512 bytes`)
-
-	// actionLinePattern matches an action whose parameters are empty, or name a target beside others that Elasticsearch defines.
-	// Other objects of that form are documents.
-	actionLinePattern = regexp.MustCompile(`^\{\s*"(index|create|update|delete)"\s*:\s*\{(\s*|` +
-		`(` + actionParameter + `,)*\s*"_(index|id|type)"` + actionValue + `(,` + actionParameter + `)*)\}\s*\}$`)
 )
 
 // bulkAction is the line that precedes a document, such as {"index": {"_index": "name", "_id": "1"}}.
@@ -143,19 +131,6 @@ func (e *eventDecoder) decodeBulkItem(action bulkAction) bool {
 		e.invalidate(`a document with an "_id" requires a time, such as in the field %.100q, so that a resend is stored once`, e.fields[0].path)
 	}
 	return e.addEvent(timestamp, line)
-}
-
-// maxActionLineBytes bounds the input of actionLinePattern, which has no checkpoints. It is several times an action with all its fields.
-const maxActionLineBytes = 8 << 10
-
-func isActionLine(line []byte) bool {
-	if len(line) > maxActionLineBytes {
-		return false
-	}
-	// The first key excludes nearly all documents, at a lower cost than the pattern.
-	_, rest, _ := strings.Cut(viewString(line), `"`)
-	firstKey, _, _ := strings.Cut(rest, `"`)
-	return slices.Contains(BulkActions[:], firstKey) && actionLinePattern.Match(line)
 }
 
 // decodeDocument reads the one document of a request to the index API.

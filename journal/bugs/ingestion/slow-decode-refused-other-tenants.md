@@ -13,4 +13,6 @@ ends with 503 once it has had 3 s of CPU time and another tenant waits for its t
 **Cost.** Such a push succeeds only while no other tenant waits. Each tenant with slow input can still delay a large push by one turn.
 
 **Tests.** `TestSlowDecodeYieldsItsMemoryOnlyToAnotherTenant` and `TestMissingBulkDocumentRejectsTheRequest`.
-`TestBulkDocumentsThatBeginLikeAnActionAreDecodedLikeOthers` is expected to fail: such documents of 4 KiB take about 100 times as long as others.
+
+**Later.** Such documents of 4 KiB still took about 100 times as long as others, and delayed another tenant by 7 s. A scanner of one pass has replaced
+the regular expression. `TestBulkDocumentsThatBeginLikeAnActionAreDecodedLikeOthers` shows it, and `TestActionLinesAreThoseOfTheirGrammar` compares the two.
