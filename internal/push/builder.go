@@ -1,7 +1,9 @@
 package push
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	prometheusmodel "github.com/prometheus/common/model"
@@ -159,7 +161,7 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	if timestamp == missingTimestamp && b.acceptsMissingTimestamp {
 		storedTimestamp = b.defaultTimestamp
 	}
-	b.validateEntry(storedTimestamp, line)
+	b.validateEntry(storedTimestamp, line, metadata.rawBytes)
 	if b.limits.IsDeleted != nil {
 		b.rejectDeletedEntry(storedTimestamp, timestamp != storedTimestamp, line)
 	}
@@ -192,14 +194,20 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	b.streams[len(b.streams)-1].end = int32(len(b.entries))
 }
 
-func (b *builder) validateEntry(timestamp int64, line []byte) {
+func (b *builder) validateEntry(timestamp int64, line []byte, metadataBytes int) {
+	nodeBytes := cmp.Or(b.limits.NodeLineBytes, math.MaxInt32-referenceMetadataBytes)
+	maxLineBytes, maxEntryBytes := min(b.limits.MaxLineBytes, nodeBytes), nodeBytes+referenceMetadataBytes
 	switch {
-	case len(line) <= b.limits.MaxLineBytes && b.validRange.Contains(timestamp):
+	case len(line) <= maxLineBytes && len(line)+metadataBytes <= maxEntryBytes && b.validRange.Contains(timestamp):
 	case b.firstCause != "":
 		// This text is never shown, and saves formatting the timestamps.
 		b.invalidate("invalid line or timestamp")
-	case len(line) > b.limits.MaxLineBytes:
-		b.invalidate("line has %d bytes; the limit (max_line_bytes) is %d", len(line), b.limits.MaxLineBytes)
+	case len(line) > maxLineBytes && maxLineBytes < b.limits.MaxLineBytes:
+		b.invalidate("line has %d bytes; with this node's --memory-limit, the limit (max_line_bytes) is %d", len(line), maxLineBytes)
+	case len(line) > maxLineBytes:
+		b.invalidate("line has %d bytes; the limit (max_line_bytes) is %d", len(line), maxLineBytes)
+	case len(line)+metadataBytes > maxEntryBytes:
+		b.invalidate("line and metadata have %d bytes; with this node's --memory-limit, the limit is %d", len(line)+metadataBytes, maxEntryBytes)
 	case timestamp < b.validRange.Min:
 		b.invalidate("timestamp %s is too old; the oldest accepted timestamp is %s (retention %s)",
 			formatTimestamp(timestamp), formatTimestamp(b.validRange.Min), prometheusmodel.Duration(b.limits.Retention))

@@ -35,6 +35,9 @@ type Limits struct {
 	// Retention is how far a timestamp may lie before the arrival time.
 	Retention    time.Duration
 	MaxLineBytes int
+	// NodeLineBytes, unless it is 0, is the longest line that fits the node's memory. It rejects entries and never truncates them,
+	// so a resend through a node with another value stores no second version.
+	NodeLineBytes int
 	// MaxMetadataBytes and MaxMetadataPairs limit the structured metadata of one entry.
 	MaxMetadataBytes, MaxMetadataPairs int
 	// EarliestTime and LatestTime, if set, bound the current time. A timestamp is valid by any time between them.

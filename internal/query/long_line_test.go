@@ -33,5 +33,6 @@ func TestQueryForAVeryLongLineAllocatesLessThanTheMemoryLimit(t *testing.T) {
 		return nil
 	}
 	mustSucceed(0, queryLine(smallLimitBytes/64))
-	knownbug.Expect(t, "Querying a very long line exceeds the memory limit", func() error { return queryLine(smallLimitBytes / 8) })
+	// No push stores such a line now, but an earlier release or a node with more memory may have.
+	knownbug.Expect(t, "A very long line that is already stored can exceed the memory limit", func() error { return queryLine(smallLimitBytes / 8) })
 }

@@ -99,7 +99,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	decoder := push.AcquireDecoder()
 	defer decoder.Release()
 	batch, err := decoder.DecodeAttempt(&j.request, push.Limits{
-		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes,
+		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes, NodeLineBytes: int(d.config.Memory.GetMaxLineBytes()),
 		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
 		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: decodeCheckpoint,
 		IsDeleted: logql.NewDeletionMatcher(deletions, decodeCheckpoint),
