@@ -93,8 +93,10 @@ type Controller struct {
 	pendingTimer  placementTimer
 	fenceTimer    placementTimer
 	// abandonedDuration sums the pending time of consecutive placements that were abandoned early. It counts toward
-	// pairingTimeout, which a node that stalls repeatedly would otherwise restart forever.
+	// pairingTimeout, which a node that stalls repeatedly would otherwise restart forever. It expires unless the next placement
+	// follows within pendingTimeout of abandonTime.
 	abandonedDuration time.Duration
+	abandonTime       time.Time
 	// formerIngesters holds the nodes that are a replica, but have restarted without the ingester role.
 	formerIngesters map[model.NodeID]bool
 	lostDrains      map[model.PartitionID]drainProgress

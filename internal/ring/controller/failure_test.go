@@ -125,6 +125,19 @@ func TestClusterGrowsBesideADeadNodeWhileAnotherStalls(t *testing.T) {
 	}
 }
 
+func TestLaterPlacementWaitsForPairingAfterAbandonedOnes(t *testing.T) {
+	c := startGrowthBesideDeadNode(t)
+	for _, downtime := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		c.runFor(2500 * time.Millisecond)
+		c.stopNodes(3)
+		c.runFor(downtime)
+		c.restartNode(3)
+		c.runUntil("a pending placement", 5*time.Second, func() bool { return len(c.ring.Placements) == 2 })
+	}
+	c.assertUnchangedFor(pairingDelay)
+	c.runUntil("a writable placement", time.Second, c.hasNewWritePlacement)
+}
+
 func TestPartitionsWithoutQuorumWaitForTheOperator(t *testing.T) {
 	c := startSettledCluster(t, 3)
 	c.stopNodes(1, 2)

@@ -64,6 +64,9 @@ func (d *decision) resolvePendingPlacement() {
 		return
 	}
 	elapsed, added := d.pendingTimer.getElapsed(d.now, newest.Number), d.selectNewPartitions(newest)
+	if d.pendingTimer.start.Sub(d.abandonTime) >= pendingTimeout {
+		d.abandonedDuration = 0
+	}
 	// The replacement of a partition that refuses pushes does not wait.
 	awaitsPairing := d.abandonedDuration+elapsed < pairingTimeout &&
 		!slices.ContainsFunc(d.next.GetPlacementPartitions(d.next.GetWritePlacement()), d.lacksWriteQuorum)
@@ -76,7 +79,7 @@ func (d *decision) resolvePendingPlacement() {
 		d.next.Placements, d.abandonedDuration = d.next.Placements[:newestIndex], 0
 	} else if slices.ContainsFunc(added, d.lacksReachableQuorum) {
 		d.next.Placements = d.next.Placements[:newestIndex]
-		d.abandonedDuration += elapsed
+		d.abandonedDuration, d.abandonTime = d.abandonedDuration+elapsed, d.now
 	}
 }
 
