@@ -56,6 +56,7 @@ var (
 	MethodAnnounceSettings = Method{ID: 603, Class: ClassControl} // announcement, none
 	MethodSettingsVote     = Method{ID: 604, Class: ClassControl} // none, vote
 	MethodCopySettings     = Method{ID: 605, Class: ClassBulk}    // tenant.TransferRequest, tenant.Transfer
+	MethodGetVerification  = Method{ID: 608, Class: ClassControl} // none, verification
 )
 
 // Methods of onboarding, in node.

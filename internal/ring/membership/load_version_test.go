@@ -10,7 +10,6 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
@@ -58,13 +57,6 @@ func loadWithoutBucket(t *testing.T, s *Service, store *buckettest.Memory) error
 
 func finalizeUpgrade(state *ring.State) { state.ClusterVersion = ringCopyFeature.Version }
 
-// requireRingCopy is the control of the other cases. It repeats the load, since an RPC can time out on a busy machine.
-func requireRingCopy(t *testing.T) {
-	s, store := startOutdatedService(t, version.Supported, finalizeUpgrade)
-	s.config.Versions.RaiseVersion(ringCopyFeature.Version)
-	waittest.WaitUntil(t, time.Minute, "the node has copied ring version 2", func() bool { return loadWithoutBucket(t, s, store) == nil })
-}
-
 func TestRingIsNotCopiedFromAnEarlierRelease(t *testing.T) {
 	s, store := startOutdatedService(t, version.Range{Min: 1, Max: 1}, func(*ring.State) {})
 	if loadWithoutBucket(t, s, store) == nil {
@@ -96,8 +88,8 @@ func TestRingIsNotCopiedIfTheBucketLacksItsVersion(t *testing.T) {
 	})
 }
 
+// The test repeats the load, since an RPC can time out on a busy machine.
 func TestRingThatFinalizesTheUpgradeIsCopied(t *testing.T) {
-	requireRingCopy(t)
 	s, store := startOutdatedService(t, version.Supported, finalizeUpgrade)
-	knownbug.Expect(t, "A node without the bucket misses the end of an upgrade", func() error { return loadWithoutBucket(t, s, store) })
+	waittest.WaitUntil(t, time.Minute, "the node has copied ring version 2", func() bool { return loadWithoutBucket(t, s, store) == nil })
 }

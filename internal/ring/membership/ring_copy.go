@@ -20,6 +20,7 @@ import (
 // ringCopyDelay is how long a read of the bucket may take before peers are asked too. It is below pollRefreshTimeout.
 const ringCopyDelay = 500 * time.Millisecond
 
+// ringCopyFeature is also compared with the release of each peer, since the ring that activates it must be copied too. A copy stores nothing.
 var ringCopyFeature = version.Feature{Name: "copying the ring from a peer", Version: 2}
 
 // loadVersion obtains minVersion of the ring from the bucket, or from a peer if the bucket fails or is slow. It returns the
@@ -52,11 +53,12 @@ func (s *Service) loadVersion(ctx context.Context, minVersion uint64) error {
 // the bucket, so a copy is newer than one that was read after the registration (T5).
 func (s *Service) copyRing(ctx context.Context, minVersion uint64) bool {
 	current := s.Current()
-	if current == nil || !s.config.Versions.IsActive(ringCopyFeature) {
+	if current == nil {
 		return false
 	}
 	peers := slices.DeleteFunc(current.GetServingNodes(), func(node ring.Node) bool {
-		return node.ID == s.config.Node.ID || !s.config.Client.IsHealthy(node.GetPeer())
+		hasMethod := s.config.Versions.IsActive(ringCopyFeature) || node.Versions.GetMax() >= ringCopyFeature.Version
+		return node.ID == s.config.Node.ID || !hasMethod || !s.config.Client.IsHealthy(node.GetPeer())
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	for _, peer := range peers[:min(len(peers), model.ReplicaCount)] {

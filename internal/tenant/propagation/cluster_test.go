@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/tenant"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -67,9 +68,13 @@ type testProcess struct {
 var requireNoError = require.NoError
 
 func startCluster(t *testing.T, nodeCount int, seed uint64) (*testCluster, []*testProcess) {
+	nodes := ringtest.NewNodes(nodeCount)
+	for index := range nodes {
+		nodes[index].Versions = version.Supported
+	}
 	c := &testCluster{
 		t: t, objects: buckettest.NewMemory(), random: rand.New(rand.NewPCG(seed, 0)), processes: map[model.Peer]*testProcess{},
-		storedRing: ringtest.NewRing(t, ringtest.NewNodes(nodeCount)), faults: map[model.NodeID]fault{}, maxDelay: 10 * time.Millisecond,
+		storedRing: ringtest.NewRing(t, nodes), faults: map[model.NodeID]fault{}, maxDelay: 10 * time.Millisecond,
 	}
 	var processes []*testProcess
 	for _, node := range c.storedRing.Nodes {
@@ -208,6 +213,10 @@ func (p *testProcess) requestVote(peer model.Peer, timeout time.Duration, done f
 
 func (p *testProcess) requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error) {
 	return callProcess(ctx, p, &peer, func(target *testProcess) (tenant.Transfer, error) { return target.settings.ExportCopy(request) })
+}
+
+func (p *testProcess) requestVerification(ctx context.Context, peer model.Peer) (verification, error) {
+	return callProcess(ctx, p, &peer, func(target *testProcess) (verification, error) { return target.service.getVerification(), nil })
 }
 
 func (p *testProcess) sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error {

@@ -37,6 +37,7 @@ func refreshRings(t *testing.T, processes ...*testProcess) {
 
 func TestMessages(t *testing.T) {
 	goldentest.RequireMessage[vote](t, "vote")
+	goldentest.RequireMessage[verification](t, "verification")
 	goldentest.RequireMessage[announcement](t, "announcement")
 	goldentest.RequireMessage[tenant.TransferRequest](t, "transfer-request")
 	goldentest.RequireMessage[tenant.Transfer](t, "transfer")

@@ -36,6 +36,7 @@ type network interface {
 	// requestVote does not block. It calls done once, at the latest after timeout.
 	requestVote(peer model.Peer, timeout time.Duration, done func(vote, error))
 	requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error)
+	requestVerification(ctx context.Context, peer model.Peer) (verification, error)
 	sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error
 }
 
@@ -51,8 +52,8 @@ type Service struct {
 	lastOwnVote             atomic.Pointer[ownVote]
 
 	mutex sync.Mutex
-	// ring is the latest ring, which Rings.Current may not return yet. verifiedRing is one that this node had before its
-	// last read of the settings in the bucket. Both may be nil.
+	// ring is the latest ring, which Rings.Current may not return yet. verifiedRing existed before a read of the settings
+	// in the bucket whose result this node has. Both may be nil.
 	ring, verifiedRing *ring.Ring
 	// lastQuorum selects the peers that the next collection of votes asks first.
 	lastQuorum quorum
@@ -69,6 +70,9 @@ func (s *Service) RegisterMethods(server *transport.Server) {
 	server.HandleAsync(transport.MethodSettingsVote, func(_ []byte, reply func([]byte, error)) { reply(s.getOwnVote().message, nil) })
 	transport.HandleTyped(server, transport.MethodCopySettings, func(_ context.Context, request tenant.TransferRequest) (tenant.Transfer, error) {
 		return s.config.Settings.ExportCopy(request)
+	})
+	transport.HandleTyped(server, transport.MethodGetVerification, func(context.Context, struct{}) (verification, error) {
+		return s.getVerification(), nil
 	})
 	transport.HandleTyped(server, transport.MethodAnnounceSettings, func(ctx context.Context, message announcement) (struct{}, error) {
 		return struct{}{}, s.handleAnnouncement(ctx, message)
@@ -141,6 +145,10 @@ func (n *transportNetwork) decodeVote(message []byte) (vote, error) {
 
 func (n *transportNetwork) requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error) {
 	return transport.CallTyped[tenant.TransferRequest, tenant.Transfer](ctx, n.Client, peer, transport.MethodCopySettings, request)
+}
+
+func (n *transportNetwork) requestVerification(ctx context.Context, peer model.Peer) (verification, error) {
+	return transport.CallTyped[struct{}, verification](ctx, n.Client, peer, transport.MethodGetVerification, struct{}{})
 }
 
 func (n *transportNetwork) sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error {

@@ -17,7 +17,8 @@ import (
 // cover the partitions that this ring lacks:
 //
 //   - A later partition was created after the commit. So a node reads the settings in the bucket after it has learned of a
-//     partition, and before it votes for it. That also covers what an earlier process of the node has acknowledged.
+//     partition, and before it votes for it. That also covers what an earlier process of the node has acknowledged. After the
+//     first such read, that of a peer under the same ring or a later one will do.
 //   - An earlier partition was retired, for which a quorum of it had to know its fence (I2). So a node does not vote for a
 //     partition that is fenced in all placements.
 //   - A pending placement can be abandoned without the knowledge of its replicas. So a node does not vote for a partition until
@@ -164,8 +165,12 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) verifyRing(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
 	defer cancel()
-	latest, _ := s.getRings()
-	if err := s.config.Settings.CatchUpWithBucket(ctx); err != nil {
+	latest, verified := s.getRings()
+	catchUp := attempt(s.config.Settings.CatchUpWithBucket)
+	if verified != nil { // Only this process's own read follows all that an earlier one has acknowledged.
+		catchUp = func(ctx context.Context) error { return s.verifyWithAnySource(ctx, latest) }
+	}
+	if err := catchUp(ctx); err != nil {
 		return err
 	}
 	s.mutex.Lock()
