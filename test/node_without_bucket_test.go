@@ -39,6 +39,19 @@ func TestNodeWithoutTheBucketAcceptsPushesAfterARingChange(t *testing.T) {
 	client.push(newStream(labels{"app": "a"}, time.Now(), "line"))
 }
 
+func TestNodeWithoutTheBucketIsUnreadyUntilItsLinkReturns(t *testing.T) {
+	cluster, isFailing := startClusterWithProxiedNode(t)
+	isFailing.Store(true)
+	hasOnlyUnreadyNode := func(id string) bool {
+		return !slices.ContainsFunc(cluster.getRing(t).Nodes, func(node membership.NodeStatus) bool {
+			return !node.Reachable || node.Ready == (string(node.ID) == id)
+		})
+	}
+	waitUntil(t, "only the node without the bucket is unready", func() bool { return hasOnlyUnreadyNode(cluster.Nodes[3].ID) })
+	isFailing.Store(false)
+	waitUntil(t, "all nodes are ready", func() bool { return hasOnlyUnreadyNode("") })
+}
+
 func TestNodeRestartsWithoutTheBucket(t *testing.T) {
 	cluster, isFailing := startClusterWithProxiedNode(t)
 	node := cluster.Nodes[3]

@@ -35,6 +35,7 @@ func (s *services) listModules() []module.Module {
 		{Run: s.watchLocalFaults},
 		{Run: s.waitUntilReady},
 		{Run: s.watchRequiredLinks},
+		{Run: s.watchBucketLink},
 		{Run: func(ctx context.Context) error { return releaseIdleMemory(ctx, s.memory.GetCacheBytes) }},
 		{RegisterRoutes: s.registerBackupRoutes},
 		{RegisterRoutes: profiling.RegisterRoutes},

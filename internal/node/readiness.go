@@ -17,6 +17,9 @@ const (
 	readinessPollInterval   = 50 * time.Millisecond
 	readinessReportInterval = 5 * time.Second
 	faultPollInterval       = 200 * time.Millisecond
+	linkPollInterval        = 500 * time.Millisecond
+	// requiredLinkDelay exceeds the 3 s for which a replica that resumes from a pause takes buffered summaries of a dead peer as current.
+	requiredLinkDelay = 5 * time.Second
 	// maxRecoveryWait bounds the delay of readiness by a recovery. One that needs a repair must not keep pushes and operators out.
 	maxRecoveryWait = 15 * time.Second
 )
@@ -30,17 +33,19 @@ var (
 // readiness is the state behind /ready, which tells a rolling update that it may stop the next node.
 //
 // A node becomes ready once it counts in every quorum that the ring expects of it: its replicas have caught up, and its
-// peers reach it. After that, only a shutdown, a local fault, a one-way block, a cut link to a required peer or an incompatible
-// release ends readiness. Any other cause, such as overload or a ring change, holds on many nodes at once, and a load balancer
-// would take them all out.
+// peers reach it. After that, only a shutdown, a local fault, a one-way block, a cut link to a required peer or to the
+// bucket, or an incompatible release ends readiness. Any other cause, such as overload or a ring change, holds on many nodes at once,
+// and a load balancer would take them all out.
 // The exception is a slow machine, of which peer.Monitor takes out a bounded number.
 type readiness struct {
 	// startError is what the start waits for. It holds nil from the moment that the node was first ready.
 	startError atomic.Pointer[error]
 	// supersession is set once another process has the node's ID.
 	supersession atomic.Pointer[error]
-	// lacksRequiredLink is the last result of services.lacksRequiredLink.
+	// lacksRequiredLink is set once services.lacksRequiredLink has been true for requiredLinkDelay.
 	lacksRequiredLink atomic.Bool
+	// lacksBucketLink is the last result of isBucketLinkCut.
+	lacksBucketLink atomic.Bool
 }
 
 // CheckReadiness implements api.Node.
@@ -55,6 +60,9 @@ func (s *services) checkReadinessIgnoringSpeed() error {
 	}
 	if s.readiness.lacksRequiredLink.Load() {
 		return errNoRequiredLink
+	}
+	if s.readiness.lacksBucketLink.Load() {
+		return errNoBucketLink
 	}
 	if err := s.readiness.startError.Load(); err != nil {
 		return *err
@@ -98,15 +106,28 @@ func (s *services) watchLocalFaults(ctx context.Context) error {
 
 // watchRequiredLinks runs until ctx ends. A check at the start is not enough: a pause of any replica hides a cut link for a while.
 func (s *services) watchRequiredLinks(ctx context.Context) error {
-	for wait.Sleep(ctx, faultPollInterval) {
-		s.readiness.lacksRequiredLink.Store(s.lacksRequiredLink())
-	}
+	watchCondition(ctx, &s.readiness.lacksRequiredLink, s.lacksRequiredLink)
 	return nil
 }
 
-func (s *services) lacksRequiredLink() bool {
+// watchCondition sets result while each call of isTrue in the last requiredLinkDelay has returned true, until ctx ends.
+func watchCondition(ctx context.Context, result *atomic.Bool, isTrue func(context.Context) bool) {
+	var startTime time.Time
+	for wait.Sleep(ctx, linkPollInterval) {
+		if !isTrue(ctx) {
+			startTime = time.Time{}
+		} else if startTime.IsZero() {
+			startTime = time.Now()
+		}
+		result.Store(!startTime.IsZero() && time.Since(startTime) >= requiredLinkDelay)
+	}
+}
+
+func (s *services) lacksRequiredLink(ctx context.Context) bool {
 	current := s.rings.Current()
-	return current != nil && current.MayBlockShard(s.getReplicaStatuses(), s.IsReachable)
+	return current != nil && current.MayBlockShard(s.getReplicaStatuses(), s.IsReachable, func(nodes []ring.Node) []ring.ReplicaStatus {
+		return s.rings.PollReplicas(ctx, nodes)
+	})
 }
 
 // waitUntilReady returns when the node is first ready or ctx ends, and logs periodically what it waits for.
@@ -146,7 +167,7 @@ func (s *services) checkStart(ctx context.Context) error {
 	if slices.ContainsFunc(s.getReplicaStatuses(), func(replica ring.ReplicaStatus) bool { return !replica.Ready || replica.IsAwaitingRelease }) {
 		return errCatchingUp
 	}
-	if s.lacksRequiredLink() {
+	if s.lacksRequiredLink(ctx) {
 		return errNoRequiredLink
 	}
 	if err := s.propagation.CheckReadiness(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,4 +67,21 @@ func TestRecoveryDelaysTheFirstReadinessByAtMost15Seconds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A replica that resumes from a pause reports a dead peer as reachable for up to 3 s.
+func TestOnlyALastingLackOfARequiredLinkEndsReadiness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lacksLink, isUnready atomic.Bool
+		go watchCondition(t.Context(), &isUnready, func(context.Context) bool { return lacksLink.Load() })
+		for _, step := range []struct {
+			lacksLink, expectsUnready bool
+			duration                  time.Duration
+		}{{true, false, 4 * time.Second}, {false, false, time.Second}, {true, false, 4 * time.Second}, {true, true, 2 * time.Second}, {false, false, time.Second}} {
+			lacksLink.Store(step.lacksLink)
+			time.Sleep(step.duration)
+			synctest.Wait()
+			require.Equal(t, step.expectsUnready, isUnready.Load())
+		}
+	})
 }

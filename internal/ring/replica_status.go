@@ -37,20 +37,53 @@ type ReplicaStatus struct {
 	LacksRequiredLink bool `json:"-" cbor:"-"`
 }
 
+// maxPolledPartitions bounds the polls of MayBlockShard. If nearly all of so many partitions take pushes, a blocked shard is unlikely.
+const maxPolledPartitions = 12
+
 // MayBlockShard reports whether the node with statuses lacks a required link in enough partitions to make up a write shard. With
 // fewer, each of its pushes has another partition. A peer for which acceptsRPCs is true takes them too, although its summaries fail.
-func (r *Ring) MayBlockShard(statuses []ReplicaStatus, acceptsRPCs func(model.NodeID) bool) bool {
-	blockedCount := 0
-	for _, status := range statuses {
-		if !status.LacksRequiredLink || !slices.Contains(r.GetWritePlacement().Partitions, status.Partition) {
-			continue
-		}
+//
+// The replicas of other nodes can require a peer behind the same cut link. pollReplicas returns the statuses of those on the given
+// nodes. It is called only if some of the node's own partitions are blocked, but too few.
+func (r *Ring) MayBlockShard(statuses []ReplicaStatus, acceptsRPCs func(model.NodeID) bool, pollReplicas func([]Node) []ReplicaStatus) bool {
+	blockedIDs := map[model.PartitionID]bool{}
+	addIfBlocked := func(status ReplicaStatus) {
 		partition, _ := r.GetPartition(status.Partition)
-		if slices.ContainsFunc(partition.Replicas[:], func(id model.NodeID) bool {
+		if slices.Contains(r.GetWritePlacement().Partitions, status.Partition) && slices.ContainsFunc(partition.Replicas[:], func(id model.NodeID) bool {
 			return status.Required.Contains(partition.GetRank(id)) && !acceptsRPCs(id)
 		}) {
-			blockedCount++
+			blockedIDs[status.Partition] = true
 		}
 	}
-	return blockedCount >= MinShardSize
+	for _, status := range statuses {
+		if status.LacksRequiredLink {
+			addIfBlocked(status)
+		}
+	}
+	if len(blockedIDs) > 0 && len(blockedIDs) < MinShardSize {
+		for _, status := range pollReplicas(r.selectNodesBesideUnreachable(acceptsRPCs)) {
+			addIfBlocked(status)
+		}
+	}
+	return len(blockedIDs) >= MinShardSize
+}
+
+// selectNodesBesideUnreachable returns the reachable nodes of up to maxPolledPartitions write partitions that have an unreachable one.
+func (r *Ring) selectNodesBesideUnreachable(isReachable func(model.NodeID) bool) (nodes []Node) {
+	partitionCount := 0
+	for _, partition := range r.GetPlacementPartitions(r.GetWritePlacement()) {
+		reachableIDs := slices.DeleteFunc(partition.Replicas[:], func(id model.NodeID) bool { return !isReachable(id) })
+		if len(reachableIDs) == model.ReplicaCount {
+			continue
+		}
+		for _, id := range reachableIDs {
+			if node, found := r.GetNode(id); found && !slices.ContainsFunc(nodes, func(other Node) bool { return other.ID == id }) {
+				nodes = append(nodes, node)
+			}
+		}
+		if partitionCount++; partitionCount == maxPolledPartitions {
+			break
+		}
+	}
+	return nodes
 }

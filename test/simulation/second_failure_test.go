@@ -262,7 +262,13 @@ func (s *trap) isNodeReady(host int) bool {
 		peerHost := s.getDeployment(id).host
 		return s.nodes[peerHost] != nil && s.cutCounts[host][peerHost] == 0
 	}
-	return n.isServing && !n.stored.Ring.MayBlockShard(statuses, acceptsRPCs) &&
+	pollReplicas := func(nodes []ring.Node) (polled []ring.ReplicaStatus) {
+		for _, node := range nodes {
+			polled = append(polled, s.nodes[s.getDeployment(node.ID).host].getStatus().Replicas...)
+		}
+		return polled
+	}
+	return n.isServing && !n.stored.Ring.MayBlockShard(statuses, acceptsRPCs, pollReplicas) &&
 		!slices.ContainsFunc(statuses, func(status ring.ReplicaStatus) bool { return !status.Ready || status.IsAwaitingRelease })
 }
 
@@ -277,6 +283,23 @@ func TestRestartWithoutALinkLeavesANodeReadyIfEachShardHasAnotherPartition(t *te
 	s.runFor(failoverTimeout)
 	s.require("B requires A", s.getReplica(s.b).GetVote().Required != 0)
 	s.require("B is ready", s.isNodeReady(s.b))
+}
+
+// Hosts 0 and 3 share a zone, which is cut from the controller. Each has too few partitions to make up a shard.
+func TestRestartOfACutZoneLeavesItsNodesUnready(t *testing.T) {
+	s := newTrap(t, 4)
+	s.stopController()
+	s.startTerm(0, s.nodes[1])
+	s.electsController = true
+	s.cutLink(1, 0)
+	s.cutLink(1, 3)
+	s.restartOn(0, s.getDisk(0))
+	s.runFor(failoverTimeout)
+	s.require("host 0 is ready while the partitions of host 3 take pushes", s.isNodeReady(0))
+	s.restartOn(3, s.getDisk(3))
+	s.runFor(failoverTimeout)
+	s.require("hosts 0 and 3 are unready", !s.isNodeReady(0) && !s.isNodeReady(3))
+	s.require("hosts 1 and 2 are ready", s.isNodeReady(1) && s.isNodeReady(2))
 }
 
 // B gets no summary of A, but its pushes reach A.

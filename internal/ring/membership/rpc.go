@@ -71,6 +71,14 @@ func (s *Service) pollNodes(ctx context.Context, nodes []ring.Node, ringVersion 
 	return slices.DeleteFunc(replies, func(reply controller.NodeStatus) bool { return reply.Node.ID == "" })
 }
 
+// PollReplicas returns the statuses of the replicas on those of nodes that answer.
+func (s *Service) PollReplicas(ctx context.Context, nodes []ring.Node) (statuses []ring.ReplicaStatus) {
+	for _, reply := range s.pollNodes(ctx, nodes, 0) {
+		statuses = append(statuses, reply.Replicas...)
+	}
+	return statuses
+}
+
 // maxConcurrentCalls bounds the handshakes in progress. With one for each of 1,000 nodes, none finishes in time.
 const maxConcurrentCalls = 96
 

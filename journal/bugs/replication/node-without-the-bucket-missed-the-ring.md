@@ -10,14 +10,23 @@
 bucket. The first ring of a process still comes from the bucket, and so does every ring that the controller changes. Making the node unready was
 rejected: an outage of the bucket that begins during a ring change would take out every node that had not read the new version.
 
-**Cost.** A new RPC method, which needs cluster version 2. Queries that need the bucket still get 503 on such a node.
+**Cost.** A new RPC method.
 
 **Test.** `TestNodeWithoutTheBucketCopiesTheRingFromAPeer` and `TestNodeWithoutTheBucketAcceptsPushesAfterARingChange`. The tester's script passes.
 
-**Open.** An independent tester (a model), on this fix, found the first two. Each test is expected to fail.
+## Three remainders
 
-| Case | Cause | Test |
-| --- | --- | --- |
-| The node has missed `finalize-upgrade` | Only an installed ring activates copying, so the ring that does so cannot be copied | `TestRingThatFinalizesTheUpgradeIsCopied` |
-| One of three ingesters stops after a copy | A node votes for a new partition only after it has read the settings in the bucket | `TestNodeWithACopiedRingServesRequestsBesideOnePeer` |
-| A query needs a manifest | The coordinator reads it only from the bucket | `TestCoordinatorWithoutTheBucketAnswersThroughItsPeers` |
+An independent tester (a model), on this fix, found the first two.
+
+**The node missed `finalize-upgrade`.** Only an installed ring activated copying, so the ring that does so could not be copied. The node now asks each peer whose
+release has the method, as its ring lists it. `TestRingThatFinalizesTheUpgradeIsCopied` shows it.
+
+**After a copy, it needed both peers of three ingesters.** A node voted for a new partition only after it had read the settings in the bucket. The vote needs every change
+that was committed before that ring was written, and it does not matter who has read them. So after 1 s the node also takes the settings of a peer that has verified the same ring or a
+later one. A process's first verification still needs the bucket, since it covers what an earlier process has acknowledged. That costs another RPC method. The tests are in
+`copied_ring_test.go`, and `TestConfirmedChangeHoldsUnderRandomFaults` passed 1,500 seeds.
+
+**It stayed ready, and failed each query that needs a manifest.** It is now unready once it has read no settings for 10 s, two replicas of one partition can read the bucket within 1.5 s,
+and its own read then fails or takes 5 s. An outage, or a cut of two zones, therefore makes no node unready. The probe is an RPC that every release has.
+The tests are `TestNodeWithoutTheBucketIsUnreadyUntilItsLinkReturns` and `TestOnlyAMinorityWithoutTheBucketIsUnready`. They replace a test that expected the node to answer through its peers,
+which would need a proxy for manifests and objects. Such queries still get 503 until the load balancer reacts, and beside a dead peer in a cluster of three. In an outage, each node causes up to three more reads every 2 s.
