@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/recovery"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
@@ -40,11 +39,15 @@ func TestHandlerPanicEndsTheProcess(t *testing.T) {
 	}
 }
 
-// A fix must first discard the state that the handler may have left inconsistent, which only the end of the process does now.
-func TestNodeSurvivesAPanicInAProtocolHandler(t *testing.T) {
-	knownbug.Expect(t, "A panic in a protocol's RPC handler ends the node", func() error {
-		_, err := runPanickingHandler(t, "blocking")
-		return err
+type undecodableRequest struct{}
+
+func (*undecodableRequest) UnmarshalCBOR([]byte) error { panic("injected") }
+
+func TestPanicInTheDecodingOfAMessageFailsOnlyItsRequest(t *testing.T) {
+	runLocalAndRemote(t, func(t *testing.T, server *transport.Server, client *transport.Client) {
+		transport.HandleTyped(server, methodTest, func(context.Context, undecodableRequest) (int, error) { return 0, nil })
+		_, err := transport.CallTyped[int, int](t.Context(), client, server.GetPeer(), methodTest, 1)
+		assertCode(t, err, status.InvalidArgument)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/status"
 )
 
@@ -24,7 +25,10 @@ func MarshalTo(output io.Writer, value any) error {
 }
 
 // Unmarshal is the inverse of Marshal.
-func Unmarshal(data []byte, value any) error { return envelope.UnmarshalCBOR(data, value) }
+func Unmarshal(data []byte, value any) (err error) {
+	defer recovery.RecoverTo(&err) // Decoding changes only value, and one message can go to every node.
+	return envelope.UnmarshalCBOR(data, value)
+}
 
 // HandleTyped is Server.Handle with a request and a response in CBOR.
 func HandleTyped[Request, Response any](server *Server, method Method, handle func(context.Context, Request) (Response, error)) {
