@@ -4,13 +4,13 @@ import (
 	"errors"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 )
 
-// One peer has crashed. The other is the controller, which accepts no connection and still polls.
-func TestHealthyNodeBesideABlockedControllerHasNoConnectivityFault(t *testing.T) {
+// One peer has crashed. The other is the controller, which accepts no connection and still polls. The node reaches no second replica,
+// so it cannot take pushes, while the controller can.
+func TestNodeThatReachesNoPeerBesideABlockedControllerIsUnready(t *testing.T) {
 	members := ringtest.NewNodes(3)
 	self, crashed, blocked := startProbedNode(t, members[0], "self"), startProbedNode(t, members[1], "crashed"), startProbedNode(t, members[2], "blocked")
 	current := ringtest.NewRing(t, []ring.Node{self.self, crashed.self, blocked.self})
@@ -27,5 +27,7 @@ func TestHealthyNodeBesideABlockedControllerHasNoConnectivityFault(t *testing.T)
 		}
 		self.checkConnectivity(t.Context(), &detector)
 	}
-	knownbug.Expect(t, "A healthy node reports its peer's one-way block", self.GetFault)
+	if self.GetFault() == nil {
+		t.Error("the node has no connectivity fault, although it reaches no peer")
+	}
 }

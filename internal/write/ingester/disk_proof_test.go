@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/vfs"
@@ -153,7 +152,8 @@ func TestT6ChangeOfModeAfterALaterStartKeepsTheProofOnlyIfThatWasCanceled(t *tes
 	}
 }
 
-func TestChangeOfModeAfterACrashKeepsTheProof(t *testing.T) {
+// A restore in place that is followed by the same change leaves the same files.
+func TestT6ChangeOfModeAfterACrashDiscardsTheProof(t *testing.T) {
 	c := newTestCluster(t, 0)
 	c.appendRecords(1)
 	isSame := c.restartFirstRank(func(disk *Disk) {
@@ -164,12 +164,9 @@ func TestChangeOfModeAfterACrashKeepsTheProof(t *testing.T) {
 			return err == nil && metadata.WasChangedAfterWrite()
 		})
 	})
-	knownbug.Expect(t, "A change of owner can look like a restore", func() error {
-		if !isSame {
-			return errors.New("the disk does not count as the same")
-		}
-		return nil
-	})
+	if isSame {
+		t.Error("the disk counts as the same, although it may have been restored")
+	}
 }
 
 // Such a release wrote neither WALFingerprint nor FlushedStartToken, and its stop does not say whether it is complete.

@@ -20,4 +20,4 @@ that was taken during a start, and restored in place after that start had writte
 
 After a crash, `chown` and `rsync -a --inplace` of an earlier copy both leave valid files with their own modification times, and a later
 change time. Recording the owner and mode does not separate them: `fsGroup` sets the values that the files already have, and may follow a
-restore. Trusting the directory could omit lines, so the node waits for both peers. `TestChangeOfModeAfterACrashKeepsTheProof` is expected to fail.
+restore. Trusting the directory could omit lines, so the node waits for both peers. `TestT6ChangeOfModeAfterACrashDiscardsTheProof` shows that.

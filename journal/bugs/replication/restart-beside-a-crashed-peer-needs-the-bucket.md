@@ -13,4 +13,7 @@
   replica's WAL position does not show it. That would turn refused pushes into wrong answers.
 - C needs the bucket to answer alone, but B cannot know that the bucket is down for C's readers too.
 
+**What a fix needs.** B's start reads the bucket anyway. B could record each grant in its registration, by a conditional PUT before it sends the grant, and a successor that finds none would require
+nobody. That changes a stored format and T23, needs a run of the model, and prevents pairing during an outage.
+
 **Tests.** `TestTwoReplicasWriteInAnOutageAfterARestartBesideACrashedPeer` is expected to fail.

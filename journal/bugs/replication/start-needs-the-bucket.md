@@ -11,4 +11,18 @@ node ID, the store's conditional PUT (11 requests), the bucket's location, the s
 **Fix.** None was built. Running the independent checks concurrently would save an estimated quarter of a restart, which still leaves over a minute at 2 s of
 latency. A start without the bucket needs another source of generations.
 
+A trace of one restart has these round trips before the services run:
+
+| Step | Round trips | Order |
+| --- | --- | --- |
+| Check the node ID | 3 | Before any write |
+| Verify conditional PUT, the shard marker and checksums | 13 | Before the next three steps, which can write or depend on the shard order |
+| Load the identity, and compare the directory | 6 | |
+| Read the settings | 5 | Needs the cluster ID |
+| Compare the bucket with that of peers | 3 | Before the registration |
+| Register | 14 | Each piece of evidence before the object that it bounds (I10) |
+| Check for a move and the cluster version, record the settings, read the ring | 11 | After the registration (T5) |
+
+A fix needs a barrier that holds back the writes of steps 3 to 5 until the verification has passed, and concurrent reads of the evidence. That would leave an estimated 35 of these 55.
+
 **Test.** `TestNodeRestartsWithoutTheBucket` is expected to fail.
