@@ -113,7 +113,8 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 			if runner := (*r.runners.Load())[tenant]; runner != nil && isAssigned[tenant] {
 				runner.assignmentTime = time.Now()
 			} else if runner != nil && !r.hasBucketAccessFor(true, takeoverTimeout) {
-				isAssigned[tenant] = time.Since(runner.assignmentTime) < handbackDelay
+				elapsed := time.Since(runner.assignmentTime)
+				isAssigned[tenant] = elapsed < handbackDelay || elapsed < maxHandbackDelay && runner.hasUnsentAlerts()
 			}
 		}
 	}

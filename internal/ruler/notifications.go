@@ -58,14 +58,18 @@ func (g *groupRunner) getAlertLifetime() time.Duration {
 	return max(alertLifetime, 4*g.group.getInterval())
 }
 
-// newNotification starts at the first evaluation in which alert has fired. An edit of the group can put that after stateTime.
-func (g *groupRunner) newNotification(rule Rule, alert Alert, stateTime, endTime time.Time) notification {
+// getFiringTime returns the first evaluation in which alert has fired. An edit of the group can put that after stateTime.
+func (g *groupRunner) getFiringTime(rule Rule, alert Alert, stateTime time.Time) time.Time {
 	interval := g.group.getInterval()
 	startTime := alert.ActiveAt.Add((time.Duration(rule.For) + interval - 1).Truncate(interval))
 	if startTime.After(stateTime) {
-		startTime = stateTime
+		return stateTime
 	}
-	return notification{addTenantLabel(alert.Labels, g.tenant), alert.Annotations, startTime, endTime}
+	return startTime
+}
+
+func (g *groupRunner) newNotification(rule Rule, alert Alert, stateTime, endTime time.Time) notification {
+	return notification{addTenantLabel(alert.Labels, g.tenant), alert.Annotations, g.getFiringTime(rule, alert, stateTime), endTime}
 }
 
 // advanceResolutions returns the resolutions after previous has become alerts. The earlier ones fill at most half of the

@@ -34,6 +34,8 @@ const (
 	copyConfirmationTimeout = 500 * time.Millisecond
 	// handbackDelay is how long a node that may have unsaved alerts keeps a tenant, so that an earlier candidate that is back can fetch them.
 	handbackDelay = 3 * assignmentInterval
+	// maxHandbackDelay replaces it while the node has yet to send an alert as firing, which the earlier candidate leaves to it.
+	maxHandbackDelay = 2 * handbackDelay
 	// maxCopyAge is how long a copy is kept after an evaluator has last confirmed it. It exceeds the duration of a takeover.
 	maxCopyAge = time.Minute
 	// maxCopyResponseBytes is the size from which a response takes no further copy.
@@ -104,14 +106,42 @@ func (g *groupRunner) shareState(state *groupState) {
 	g.store.evaluated.Store(&evaluatedAlerts{storedAlerts{state.time, state.alerts}, state.initialETag, state.resolutions, state.predecessorTime, digest})
 }
 
-// markUnsentResolutions returns the resolutions of evaluated, with NeedsReplay set in those that no Alertmanager has received as firing.
-func (g *groupRunner) markUnsentResolutions(evaluated *evaluatedAlerts) (resolutions map[string]resolution, unsentCount uint64) {
-	var latestSentTime time.Time
+// getLatestSentTime returns the time of the last state that any Alertmanager has received.
+func (g *groupRunner) getLatestSentTime() (latestSentTime time.Time) {
 	for _, value := range g.sentTimes.Range {
 		if sentTime, _ := value.(time.Time); sentTime.After(latestSentTime) {
 			latestSentTime = sentTime
 		}
 	}
+	return latestSentTime
+}
+
+// hasUnsentAlerts reports whether a group has published an alert, firing or resolved, that no Alertmanager has received as firing.
+func (t *tenantRunner) hasUnsentAlerts() bool {
+	for _, g := range t.getGroups() {
+		state, sentTime := g.published.Load(), g.getLatestSentTime()
+		if state == nil {
+			continue
+		}
+		for _, item := range state.resolutions {
+			if item.isUnsent(state.time, state.predecessorTime, sentTime, false) {
+				return true
+			}
+		}
+		for index, key := range g.ruleKeys {
+			for _, alert := range state.alerts[key] {
+				if alert.State == stateFiring && g.getFiringTime(g.group.Rules[index], alert, state.time).After(sentTime) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// markUnsentResolutions returns the resolutions of evaluated, with NeedsReplay set in those that no Alertmanager has received as firing.
+func (g *groupRunner) markUnsentResolutions(evaluated *evaluatedAlerts) (resolutions map[string]resolution, unsentCount uint64) {
+	latestSentTime := g.getLatestSentTime()
 	resolutions = maps.Clone(evaluated.resolutions)
 	for labels, item := range resolutions {
 		if item.NeedsReplay = item.isUnsent(evaluated.Time, evaluated.predecessorTime, latestSentTime, false); item.NeedsReplay {

@@ -290,3 +290,29 @@ func TestCopiedResolutionReplacesThatOfAnEarlierAlertWithItsLabels(t *testing.T)
 	runner.adoptResolutions(&groupCopy{Resolutions: newResolutions(now)})
 	require.Equal(t, now, runner.state.resolutions["labels"].EndsAt)
 }
+
+// The alerts each fire in one evaluation, at every time around the handback.
+func TestShortAlertsAroundAHandbackInAnOutageAreSentAsFiring(t *testing.T) {
+	for offset := time.Duration(0); offset < 3*testInterval; offset += 1100 * time.Millisecond {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(instant time.Time) []string { return []string{instant.Format(time.TimeOnly)} }, func(c *testCluster) {
+				group := newGroupWithInterval(testInterval)
+				c.storeGroup(group)
+				time.Sleep(20 * time.Second)
+				c.setOutage(true)
+				time.Sleep(10 * time.Second)
+				c.nodes[0].peerLoss.set(true)
+				time.Sleep(2*takeoverTimeout + offset)
+				instant := getSchedule(group).getFollowingTime(time.Now())
+				c.nodes[0].peerLoss.set(false)
+				time.Sleep(time.Minute)
+				for ; time.Since(instant) > maxDeliveryDelay; instant = instant.Add(testInterval) {
+					if pod := instant.Format(time.TimeOnly); !slices.Contains(c.listStates(pod), true) {
+						c.t.Errorf("the alert of the evaluation at %s was not sent as firing", pod)
+					}
+				}
+			})
+		})
+	}
+}

@@ -13,6 +13,6 @@ Seed 139 showed another fault: a node's resolution of an earlier alert hid the c
 **Failed attempt.** Making the returning node responsible for all that the successor had not sent failed in 20 of 1,000 seeds: it replayed alerts that had not fired.
 
 **Cost.** A replay waits for up to 0.5 s for the other candidates. The 1,000 seeds, each with six faults within outages, still have about 220 alerts that arrive only as resolved, as before.
-It was not examined how many of those had fired.
+[A few of those had fired](handback-dropped-a-short-alert.md).
 
 **Tests.** Seeds 89 and 359 of `TestThreeRulersAgreeWithAnIdealEvaluatorInOutagesOfTheBucket`, and `TestCopiedResolutionReplacesThatOfAnEarlierAlertWithItsLabels`.
