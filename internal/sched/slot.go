@@ -26,6 +26,11 @@ const (
 	shortSearchTime    = maxPostponement / postponementFactor
 	// levelPostponement exceeds the age of any waiting search.
 	levelPostponement = time.Hour
+	// While both kinds wait, a tenant's searches of over shortSearchTime get longSearchWeight times the time of its short ones. Counting turns
+	// instead would make each step of some microseconds, such as a listing, wait for a whole timeSlice.
+	longSearchWeight = 2
+	// See Scheduler.SetLaggingTenants. The class and the tenant are both charged, so other tenants' searches keep their share.
+	laggingChargeFactor = 4
 )
 
 // Slot is the right to use one core. It belongs to one goroutine. The methods of a nil *Slot only observe cancellation.
@@ -175,8 +180,18 @@ func (s *Slot) chargeSlice() {
 	s.scheduler.advanceClock()
 	duration := s.scheduler.now - s.sliceStart
 	s.computeTime += duration
-	s.scheduler.chargeClass(s.request.Class, duration)
-	s.scheduler.classes[s.request.Class].queue.Release(s.tenant, 0, duration)
+	queue, chargeFactor := &s.scheduler.classes[s.request.Class].queue, time.Duration(1)
+	switch isShort, isLagging := s.computeTime-duration < shortSearchTime, s.scheduler.laggingTenants[s.request.Tenant]; {
+	case s.request.Class != Search:
+	case isShort && isLagging:
+		queue.AddPromotionCredit(s.tenant, duration/laggingChargeFactor)
+	case isShort:
+		queue.AddPromotionCredit(s.tenant, duration*longSearchWeight)
+	case isLagging:
+		chargeFactor = laggingChargeFactor
+	}
+	s.scheduler.chargeClass(s.request.Class, duration, chargeFactor)
+	queue.Release(s.tenant, 0, chargeFactor*duration)
 }
 
 func (s *Slot) releaseIfHeld() {

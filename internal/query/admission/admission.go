@@ -89,7 +89,7 @@ const maxRefusalAge = 500 * time.Millisecond
 
 // raiseClass requires q.mutex.
 func (q *runningQuery) raiseClass(class costClass) {
-	if q.key.Class < class {
+	if classRanks[q.key.Class] < classRanks[class] {
 		q.releaseLease()
 		q.key.Class = class
 		event := eventAcquire

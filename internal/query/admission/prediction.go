@@ -11,11 +11,15 @@ import (
 // signatureLifetime is the time after which a query must show its cost again.
 const signatureLifetime = 10 * time.Second
 
+// maxNarrowRange is the longest interval of rounds. A longer range can list most of a large tenant's unpublished data.
+const maxNarrowRange = 10 * time.Second
+
 var signatureSeed = maphash.MakeSeed()
 
 // PredictCost returns the refusal of the query of ctx, if an equal query was a scan recently, and its tenant still has too many of
 // those. Only a listing shows the real cost, and under overload the listings of refused queries and their retries would take much
-// of the CPU time. Queries are equal if text and limit are, and rangeLength is within about a factor of 2.
+// of the CPU time. Queries are equal if text and limit are, and rangeLength is within about a factor of 2. Any other
+// query of over maxNarrowRange moves to classWide, so that those listings cause no refusal of a search for a few new lines.
 func PredictCost(ctx context.Context, rangeLength time.Duration, text, limit string) error {
 	updateQuery(ctx, func(query *runningQuery) {
 		type signatureFields struct {
@@ -26,6 +30,8 @@ func PredictCost(ctx context.Context, rangeLength time.Duration, text, limit str
 		query.signature = maphash.Comparable(signatureSeed, signatureFields{tenant, text, limit, bits.Len64(uint64(rangeLength))})
 		if controller.hasRecentRefusal(windowKey{Tenant: tenant, Class: classScan}) && controller.recentScans.hasSignature(query.signature) {
 			query.raiseClass(classScan)
+		} else if rangeLength > maxNarrowRange && controller.hasLagFeature() {
+			query.raiseClass(classWide)
 		}
 	})
 	return context.Cause(ctx)

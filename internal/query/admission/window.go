@@ -25,6 +25,8 @@ const (
 	recoveryTime = 5 * time.Second
 	// leaseTimeout frees the leases of a coordinator that has crashed or is paused.
 	leaseTimeout = 3 * renewalInterval
+	// lagTimeout is the time for which an eventLag applies. It outlasts the start of the next round.
+	lagTimeout = 3 * time.Second
 )
 
 type costClass uint8
@@ -35,7 +37,12 @@ const (
 	classHeavy
 	// classLimited counts the calls of RunWithinLimit, whatever their cost.
 	classLimited
+	// classWide is for a query of over maxNarrowRange that is no scan so far. It requires lagFeature.
+	classWide
 )
+
+// classRanks orders the classes through which a query can move.
+var classRanks = [...]int{classCheap: 0, classWide: 1, classScan: 2, classHeavy: 3}
 
 type windowKey struct {
 	Tenant string    `cbor:"1,keyasint"`
@@ -48,6 +55,8 @@ const (
 	eventAcquire leaseEvent = iota
 	eventRenew
 	eventRelease
+	// eventLag has no lease. It says that the tenant's publishing lacks CPU time, and requires lagFeature.
+	eventLag
 )
 
 // leaseUpdate is the message from a query's coordinator to its tenant's owner.
@@ -85,14 +94,25 @@ func (w *window) hasLateLease() bool {
 	return w != nil && slices.ContainsFunc(slices.Collect(maps.Values(w.leases)), func(held lease) bool { return held.isLate })
 }
 
-// applyUpdate returns false if it refuses or revokes a lease. With extendsGrace, the limit is at least burstQueryCount.
-func (w *window) applyUpdate(update leaseUpdate, now time.Time, extendsGrace bool) bool {
+// limitPolicy overrides the limit of a window for one admission.
+type limitPolicy uint8
+
+const (
+	policyDefault limitPolicy = iota
+	// With policyGrace, the limit is at least burstQueryCount.
+	policyGrace
+	// With policyMinimum, the limit is minLimit.
+	policyMinimum
+)
+
+// applyUpdate returns false if it refuses or revokes a lease.
+func (w *window) applyUpdate(update leaseUpdate, now time.Time, policy limitPolicy) bool {
 	held, exists := w.leases[update.ID]
 	if !exists {
 		held.position = len(w.leases)
 	}
 	switch {
-	case update.Event == eventAcquire && !w.tryAdmit(update.CoordinatorID, now, extendsGrace):
+	case update.Event == eventAcquire && !w.tryAdmit(update.CoordinatorID, now, policy):
 		return false
 	case update.Event == eventRelease:
 		if !update.IsLate {
@@ -137,7 +157,7 @@ func (w *window) countCompetingLeases(coordinatorID uint64) int {
 	return len(w.leases) - maxCount
 }
 
-func (w *window) tryAdmit(coordinatorID uint64, now time.Time, extendsGrace bool) bool {
+func (w *window) tryAdmit(coordinatorID uint64, now time.Time, policy limitPolicy) bool {
 	if len(w.leases) == 0 {
 		w.limit = math.Inf(1)
 	}
@@ -145,7 +165,10 @@ func (w *window) tryAdmit(coordinatorID uint64, now time.Time, extendsGrace bool
 		w.admissionCount = 0
 		w.refusalCount = 0
 	}
-	isWithinBurst := (extendsGrace || w.admissionCount < graceQueryCount) && len(w.leases) < burstQueryCount
+	isWithinBurst := (policy == policyGrace || w.admissionCount < graceQueryCount) && len(w.leases) < burstQueryCount
+	if policy == policyMinimum {
+		w.limit, isWithinBurst = minLimit, false
+	}
 	if !isWithinBurst && float64(len(w.leases)) >= w.limit && float64(w.countCompetingLeases(coordinatorID)) >= w.limit {
 		w.refusalTime = now
 		w.refusalCount++
@@ -160,6 +183,8 @@ type windowTable struct {
 	mutex     sync.Mutex
 	windows   map[windowKey]*window
 	lastSweep time.Time
+	// lagTimes holds the time of each tenant's last eventLag.
+	lagTimes map[string]time.Time
 }
 
 func (t *windowTable) applyUpdate(update leaseUpdate) error {
@@ -169,6 +194,10 @@ func (t *windowTable) applyUpdate(update leaseUpdate) error {
 	if now.Sub(t.lastSweep) >= renewalInterval {
 		t.removeExpiredLeases(now)
 	}
+	if update.Event == eventLag {
+		t.lagTimes[update.Window.Tenant] = now
+		return nil
+	}
 	current := t.windows[update.Window]
 	if current == nil {
 		current = &window{leases: map[uint64]lease{}, limit: math.Inf(1)}
@@ -177,18 +206,33 @@ func (t *windowTable) applyUpdate(update leaseUpdate) error {
 	if update.Window.Class == classLimited {
 		return current.applyLimitedUpdate(update, now)
 	}
-	// Late scans must not cause the refusal of cheap queries. They delay those, and each is in their window until it has its listing.
-	extendsGrace := update.Window.Class == classCheap && update.Event == eventAcquire &&
-		t.windows[windowKey{Tenant: update.Window.Tenant, Class: classScan}].hasLateLease()
-	if !current.applyUpdate(update, now, extendsGrace) {
+	if !current.applyUpdate(update, now, t.selectPolicy(update)) {
 		return status.Errorf(status.RateLimited, "tenant %s has %d running queries of this kind, which is all that the cluster can answer in time; retry later",
 			update.Window.Tenant, len(current.leases))
 	}
 	return nil
 }
 
+func (t *windowTable) selectPolicy(update leaseUpdate) limitPolicy {
+	tenant, class := update.Window.Tenant, update.Window.Class
+	_, isLagging := t.lagTimes[tenant]
+	hasLateLease := func(class costClass) bool { return t.windows[windowKey{Tenant: tenant, Class: class}].hasLateLease() }
+	switch {
+	case update.Event != eventAcquire || class == classHeavy:
+		return policyDefault
+	case isLagging && class != classCheap && (hasLateLease(classWide) || hasLateLease(classScan)):
+		// These late queries do not end by themselves: each reads the tenant's unpublished data, and delays its publishing.
+		return policyMinimum
+	case class != classScan && hasLateLease(classScan), class == classCheap && hasLateLease(classWide):
+		// Late queries must not cause the refusal of cheaper ones. They delay those, and each is in their window until it has its listing.
+		return policyGrace
+	}
+	return policyDefault
+}
+
 func (t *windowTable) removeExpiredLeases(now time.Time) {
 	t.lastSweep = now
+	maps.DeleteFunc(t.lagTimes, func(_ string, lagTime time.Time) bool { return now.Sub(lagTime) >= lagTimeout })
 	for key, current := range t.windows {
 		maps.DeleteFunc(current.leases, func(_ uint64, held lease) bool { return now.Sub(held.renewalTime) >= leaseTimeout })
 		if len(current.leases) == 0 && now.Sub(current.refusalTime) >= recoveryTime {

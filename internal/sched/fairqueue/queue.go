@@ -9,8 +9,12 @@ import (
 	"time"
 )
 
-// One in promotionInterval grants of a tenant goes to its oldest waiter with Request.IsDemoted.
-const promotionInterval = 2
+const (
+	// promotionCost is about the usage of one grant to a waiter with Request.IsDemoted. See AddPromotionCredit.
+	promotionCost      = time.Millisecond
+	maxPromotionCredit = 8 * promotionCost
+	promotedPriority   = math.MinInt64
+)
 
 // Queue orders the waiters for one resource, and records what each tenant holds. Its owner decides when a waiter fits,
 // and serializes all calls. The zero value is empty.
@@ -39,8 +43,9 @@ type Tenant struct {
 	sequence uint64
 	waiters  indexedHeap[*Waiter]
 	backlog  backlog
-	// demotedCount counts the waiters with isDemoted, and bypassCount the grants that have left one waiting.
-	demotedCount, bypassCount int
+	// demotedCount counts the waiters with isDemoted.
+	demotedCount    int
+	promotionCredit time.Duration
 }
 
 // GetHeldWeight returns 0 if t is nil.
@@ -174,6 +179,7 @@ func (q *Queue) Enqueue(request Request, sequence uint64, now time.Duration) *Wa
 	q.backlog.add(1, now)
 	if len(tenant.waiters) > 1 {
 		heap.Fix(&q.waitingTenants, tenant.index)
+		q.promoteOldestDemotedWaiter(tenant)
 		return waiter
 	}
 	tenant.usage = max(tenant.usage, q.virtualTime)
@@ -197,22 +203,30 @@ func (q *Queue) Grant(waiter *Waiter) {
 	q.moveToBack(waiter.Tenant)
 	q.removeWaiter(waiter)
 	close(waiter.granted)
-	if tenant := waiter.Tenant; tenant.demotedCount > 0 {
-		if tenant.bypassCount++; tenant.bypassCount%promotionInterval == 0 {
-			q.promoteOldestDemotedWaiter(tenant)
-		}
+}
+
+// AddPromotionCredit lets the oldest waiter of tenant with Request.IsDemoted precede the others, for a usage of about credit. It does
+// nothing if there is no such waiter.
+func (q *Queue) AddPromotionCredit(tenant *Tenant, credit time.Duration) {
+	if tenant.demotedCount > 0 {
+		tenant.promotionCredit = min(tenant.promotionCredit+credit, maxPromotionCredit)
+		q.promoteOldestDemotedWaiter(tenant)
 	}
 }
 
-// promoteOldestDemotedWaiter takes linear time. tenant must have a waiter with isDemoted.
+// promoteOldestDemotedWaiter does nothing without the credit. Otherwise it takes linear time.
 func (q *Queue) promoteOldestDemotedWaiter(tenant *Tenant) {
+	if tenant.demotedCount == 0 || tenant.promotionCredit < promotionCost || tenant.waiters[0].priority == promotedPriority {
+		return
+	}
+	tenant.promotionCredit -= promotionCost
 	var oldest *Waiter
 	for _, waiter := range tenant.waiters {
 		if waiter.isDemoted && (oldest == nil || waiter.Sequence < oldest.Sequence) {
 			oldest = waiter
 		}
 	}
-	oldest.priority = math.MinInt64
+	oldest.priority = promotedPriority
 	heap.Fix(&tenant.waiters, oldest.index)
 	heap.Fix(&q.waitingTenants, tenant.index)
 }

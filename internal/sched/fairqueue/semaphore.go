@@ -25,7 +25,7 @@ type Request struct {
 	Priority int64
 	// Tier orders waiters before fairness and Priority do: the lowest value first.
 	Tier int
-	// IsDemoted means that the tenant's later requests can precede this one without a limit. See promotionInterval.
+	// IsDemoted means that the tenant's later requests can precede this one without a limit. See Queue.AddPromotionCredit.
 	IsDemoted bool
 }
 

@@ -8,15 +8,16 @@ import (
 )
 
 const (
-	// A node lacks CPU time for writes if its saturation exceeds targetSaturation, and writes alone take over targetWriteShare. The
-	// rest is for searches, which therefore never cause a refusal (I12).
+	// A node lacks CPU time if its saturation exceeds targetSaturation. A limit on pushes starts only if writes alone take over
+	// targetWriteShare. Time outside the slots counts as writes.
 	targetSaturation = 0.9
 	targetWriteShare = 0.65
 	// Below minPeerSaturation, the other nodes have room for this node's part of the publishing.
 	minPeerSaturation = 0.8
 
-	// A node with spareHeadroom is not merely between two rounds.
+	// A node that has had spareHeadroom for minSpareTime is not merely waiting for the other parts of a round.
 	spareHeadroom = 0.1
+	minSpareTime  = 2 * time.Second
 	// Below minLaggingSaturation, a backlog waits for something else than CPU time.
 	minLaggingSaturation = 0.7
 	// minSaturatedTime keeps one round from starting a limit.
@@ -24,11 +25,10 @@ const (
 	// minBacklogBytesPerCore is twice the size at which a round starts.
 	minBacklogBytesPerCore = 256 << 20
 
-	// The logarithm of a limit changes each second by headroomGain times the node's distance from its targets. A higher gain would
-	// oscillate, since a round follows its pushes by seconds.
-	headroomGain = 0.25
-	// maxLimitMultiple exceeds the jitter of the measured rate of a burst.
-	maxLimitMultiple = 1.5 * BurstFactor
+	// A tenant lags from minLaggingFullness of its bound, so that its searches yield before its pushes are refused.
+	minLaggingFullness = 0.75
+	// A limit ends once the backlog has been below half of its bound for maxRoundInterval, or writes have not saturated the node for twice as long.
+	maxRoundInterval = 10 * time.Second
 
 	// UpdateInterval is the time between two calls of Backpressure.Update.
 	UpdateInterval = 500 * time.Millisecond
@@ -36,6 +36,8 @@ const (
 	// was then over minSampledSaturation.
 	onsetSampleCount     = 5
 	minSampledSaturation = 0.4
+	// A backlog falls with each round, so its usual size is the largest of peakSampleCount samples.
+	peakSampleCount = int(maxRoundInterval / UpdateInterval)
 	// A gap of maxUpdateGap between two updates shows that the process was paused.
 	maxUpdateGap = 3 * time.Second
 )
@@ -49,9 +51,9 @@ type Load struct {
 	ReadBacklogs func() map[string]int64
 }
 
-// getHeadroom is negative if the cluster lacks CPU time for writes.
+// getHeadroom is negative if the cluster lacks CPU time.
 func (l Load) getHeadroom() float64 {
-	return max(targetSaturation-l.Saturation, targetWriteShare-l.WriteShare, minPeerSaturation-l.PeerSaturation)
+	return max(targetSaturation-l.Saturation, minPeerSaturation-l.PeerSaturation)
 }
 
 // Backpressure limits a burst to the rate at which the cluster can publish it. The zero value refuses nothing. It is safe for
@@ -63,63 +65,90 @@ func (l Load) getHeadroom() float64 {
 //
 // Neither saturation nor a backlog shows an overload: the catch-up after a fault has both. But if a burst fits, a round publishes
 // more than arrives meanwhile, so the backlog never doubles. A tenant is therefore limited once its backlog is twice what it was
-// when the node last had CPU time to spare. The limit then holds the node at its targets, and ends at maxLimitMultiple.
+// when the node last had CPU time to spare. The admitted rate then falls from the whole burst at half of that bound to the baseline
+// at the bound. Before that, the tenant is reported as lagging, which slows and limits its costly searches.
 type Backpressure struct {
 	mutex      sync.Mutex
 	updateTime time.Time
+	// busyTime is the time of the last update without spareHeadroom, and overloadTime that of the last at which writes saturated the node.
+	busyTime, overloadTime time.Time
 	// samples holds the results of the last calls of Load.ReadBacklogs, oldest first.
-	samples [onsetSampleCount]map[string]int64
+	samples [peakSampleCount + onsetSampleCount - 1]map[string]int64
 	tenants map[string]*tenantBacklog
 }
 
 type tenantBacklog struct {
 	startTime time.Time
-	maxBytes  int64
-	// isLagging means that the backlog exceeds maxBytes. The tenant then gets only its baseline.
-	isLagging bool
-	// maxMultiple is the limit in multiples of the baseline, or 0 if there is none.
+	// maxBytes is the bound of the backlog, and halfExceededTime when the backlog last exceeded half of it.
+	maxBytes         int64
+	halfExceededTime time.Time
+	// isLimited is set once the backlog has exceeded maxBytes.
+	isLimited bool
+	// maxMultiple is the limit in multiples of the baseline.
 	maxMultiple float64
-	// baselineMultiple is the tenant's rate at its last push.
-	baselineMultiple float64
 }
 
-// Update adjusts the limits.
-func (b *Backpressure) Update(load Load) {
+// Update adjusts the limits. It returns the lagging tenants, whose searches must yield to their publishing.
+func (b *Backpressure) Update(load Load) (laggingTenants map[string]bool) {
 	var sizes map[string]int64
 	if load.Saturation > minSampledSaturation {
 		sizes = load.ReadBacklogs()
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	elapsed, headroom := time.Since(b.updateTime), load.getHeadroom()
-	if elapsed > maxUpdateGap {
+	now, headroom := time.Now(), load.getHeadroom()
+	if now.Sub(b.updateTime) > maxUpdateGap {
 		b.tenants = map[string]*tenantBacklog{}
 		clear(b.samples[:])
 	}
-	b.updateTime = time.Now()
+	b.updateTime = now
+	if headroom < spareHeadroom {
+		b.busyTime = now
+	}
+	isOverloaded := headroom < 0 && load.WriteShare > targetWriteShare
+	if isOverloaded {
+		b.overloadTime = now
+	}
 	for tenant, size := range sizes {
 		if b.tenants[tenant] == nil && headroom < 0 {
-			onsetBytes := cmp.Or(b.samples[0][tenant], size)
-			b.tenants[tenant] = &tenantBacklog{startTime: b.updateTime, maxBytes: max(2*onsetBytes, minBacklogBytesPerCore*int64(load.CoreCount))}
+			var peakBytes int64
+			for _, sample := range b.samples[:peakSampleCount] {
+				peakBytes = max(peakBytes, sample[tenant])
+			}
+			maxBytes := max(2*cmp.Or(peakBytes, size), minBacklogBytesPerCore*int64(load.CoreCount))
+			b.tenants[tenant] = &tenantBacklog{startTime: now, maxBytes: maxBytes}
 		}
 	}
 	copy(b.samples[:], b.samples[1:])
-	b.samples[onsetSampleCount-1] = sizes
-	growth := math.Exp(headroomGain * headroom * elapsed.Seconds())
+	b.samples[len(b.samples)-1] = sizes
+	laggingTenants = map[string]bool{}
 	for tenant, backlog := range b.tenants {
-		size := sizes[tenant]
-		backlog.isLagging = size > backlog.maxBytes && load.Saturation > minLaggingSaturation
-		switch {
-		case backlog.maxMultiple == 0 && (headroom >= spareHeadroom || size == 0),
-			// If a limit ended beside a larger backlog, the next one would tolerate twice as much.
-			backlog.maxMultiple == maxLimitMultiple && 2*size <= backlog.maxBytes:
+		fullness := float64(sizes[tenant]) / float64(backlog.maxBytes)
+		if fullness > 0.5 {
+			backlog.halfExceededTime = now
+		}
+		// A bound that ends beside a backlog of over half of it is followed by a higher one.
+		hasEnded := now.Sub(b.busyTime) >= minSpareTime || fullness == 0 || fullness <= 0.5 && headroom >= spareHeadroom
+		if backlog.isLimited {
+			hasEnded = max(now.Sub(backlog.halfExceededTime), now.Sub(b.overloadTime)/2) >= maxRoundInterval
+		}
+		if hasEnded {
 			delete(b.tenants, tenant)
-		case backlog.maxMultiple > 0:
-			backlog.maxMultiple = min(max(backlog.maxMultiple*growth, baselineRefillFactor), maxLimitMultiple)
-		case backlog.isLagging && headroom < 0 && time.Since(backlog.startTime) >= minSaturatedTime:
-			backlog.maxMultiple = max(min(backlog.baselineMultiple, BurstFactor)/2, baselineRefillFactor)
+			continue
+		}
+		backlog.maxMultiple = math.Inf(1)
+		if max(load.Saturation, load.PeerSaturation) <= minLaggingSaturation || now.Sub(backlog.startTime) < minSaturatedTime {
+			continue
+		}
+		backlog.isLimited = backlog.isLimited || fullness > 1 && isOverloaded
+		if backlog.isLimited && fullness > 0.5 {
+			backlog.maxMultiple = max(2*(1-fullness)*BurstFactor, baselineRefillFactor)
+		}
+		if backlog.isLimited || fullness > minLaggingFullness {
+			laggingTenants[tenant] = true
 		}
 	}
+	return laggingTenants
 }
 
 // AdmitPush takes the cluster-wide admitted rate of tenant, and reports whether that is within its limit.
@@ -127,9 +156,5 @@ func (b *Backpressure) AdmitPush(tenant string, baselineMultiple float64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	backlog := b.tenants[tenant]
-	if backlog == nil {
-		return true
-	}
-	backlog.baselineMultiple = baselineMultiple
-	return backlog.maxMultiple == 0 || baselineMultiple <= baselineRefillFactor || !backlog.isLagging && baselineMultiple <= backlog.maxMultiple
+	return backlog == nil || baselineMultiple <= backlog.maxMultiple
 }

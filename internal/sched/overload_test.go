@@ -1,0 +1,220 @@
+package sched
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"testing"
+	"time"
+
+	"ringlog/internal/knownbug"
+	"ringlog/internal/wait"
+	"ringlog/internal/write/admission"
+)
+
+// The model's node has one core, of which the baseline of each tenant takes a tenth: 2% to accept it, and 8% to publish it.
+const (
+	modelBaseline     = 8 << 20
+	modelPushInterval = 100 * time.Millisecond
+	modelPushBytes    = modelBaseline / 10
+	modelRoundBytes   = 128 << 20
+	// Searching a byte costs searchCostDivisor times less than publishing it.
+	searchCostDivisor = 20
+)
+
+// overloadModel runs the pushes, rounds and searches of two tenants through the real scheduler, limiters and backpressure.
+type overloadModel struct {
+	scheduler    *Scheduler
+	backpressure admission.Backpressure
+	tasks        sync.WaitGroup
+	// costFactor multiplies the costs of pushes and rounds.
+	costFactor float64
+
+	mutex         sync.Mutex
+	burstMultiple int
+	backlogs      map[string]int64
+	refusalCounts map[string]int
+	maxBacklog    int64
+	maxProbeTime  time.Duration
+}
+
+// computeFor holds a slot of class for duration, in steps of at most 10 ms.
+func (m *overloadModel) computeFor(ctx context.Context, class Class, tenant string, duration time.Duration) {
+	_ = m.scheduler.Run(ctx, Request{Class: class, Tenant: tenant, Priority: time.Now().UnixNano()}, func(checkpoint func() error) (err error) {
+		for ; duration > 0 && err == nil; duration -= 10 * time.Millisecond {
+			time.Sleep(min(duration, 10*time.Millisecond))
+			err = checkpoint()
+		}
+		return err
+	})
+}
+
+func (m *overloadModel) getCost(byteCount int64, coreShare float64) time.Duration {
+	return time.Duration(m.costFactor * coreShare * float64(byteCount) / modelBaseline * float64(time.Second))
+}
+
+// repeatTask calls task after each interval, with m.mutex locked. It runs the result of task, if any, before the next interval.
+func (m *overloadModel) repeatTask(ctx context.Context, interval time.Duration, task func() func()) {
+	m.tasks.Go(func() {
+		for wait.Sleep(ctx, interval) {
+			m.mutex.Lock()
+			work := task()
+			m.mutex.Unlock()
+			if work != nil {
+				work()
+			}
+		}
+	})
+}
+
+func (m *overloadModel) startTenant(ctx context.Context, tenant string, getMultiple func() int) {
+	var limiter admission.Limiter
+	m.repeatTask(ctx, modelPushInterval, func() func() {
+		limiter.Advance(time.Now(), modelBaseline)
+		for range getMultiple() {
+			burst, class := limiter.GetBurst(), Push
+			limiter.Offer(modelPushBytes)
+			if limiter.Check() != nil || burst.IsAboveBaseline && !m.backpressure.AdmitPush(tenant, burst.BaselineMultiple) {
+				m.refusalCounts[tenant]++
+				continue
+			}
+			if burst.IsAboveBaseline {
+				class = HeavyPush
+			}
+			limiter.Charge(modelPushBytes)
+			m.backlogs[tenant] += modelPushBytes
+			m.maxBacklog = max(m.maxBacklog, m.backlogs[tenant])
+			m.tasks.Go(func() { m.computeFor(ctx, class, tenant, m.getCost(modelPushBytes, 0.02)) })
+		}
+		return nil
+	})
+	var roundTime time.Time
+	m.repeatTask(ctx, modelPushInterval, func() func() {
+		size := m.backlogs[tenant]
+		if size < modelRoundBytes && time.Since(roundTime) < 10*time.Second {
+			return nil
+		}
+		roundTime = time.Now()
+		return func() {
+			m.computeFor(ctx, Round, tenant, m.getCost(size, 0.08))
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.backlogs[tenant] -= size
+		}
+	})
+	m.repeatTask(ctx, time.Second, func() func() {
+		return func() {
+			start := time.Now()
+			m.computeFor(ctx, Search, tenant, 20*time.Millisecond)
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.maxProbeTime = max(m.maxProbeTime, time.Since(start))
+		}
+	})
+}
+
+// startMonitor does what peer.Monitor and the node do with the scheduler's usage.
+func (m *overloadModel) startMonitor(ctx context.Context) {
+	var previousBusyTime, previousSearchTime time.Duration
+	load := admission.Load{CoreCount: 1, ReadBacklogs: func() map[string]int64 { return map[string]int64{"burst": m.backlogs["burst"]} }}
+	weight := 1 - math.Exp(-admission.UpdateInterval.Seconds()/1.5)
+	m.repeatTask(ctx, admission.UpdateInterval, func() func() {
+		busyTime, searchTime, _ := m.scheduler.ReadUsage()
+		busyShare := (busyTime - previousBusyTime).Seconds() / admission.UpdateInterval.Seconds()
+		searchShare := (searchTime - previousSearchTime).Seconds() / admission.UpdateInterval.Seconds()
+		previousBusyTime, previousSearchTime = busyTime, searchTime
+		load.Saturation += weight * (busyShare - load.Saturation)
+		load.WriteShare += weight * (busyShare - searchShare - load.WriteShare)
+		load.PeerSaturation = load.Saturation
+		m.scheduler.SetLaggingTenants(m.backpressure.Update(load))
+		return nil
+	})
+}
+
+// periodResult describes one call of runPeriod.
+type periodResult struct {
+	burstRefusals, quietRefusals int
+	maxBacklog                   int64
+	maxProbeTime                 time.Duration
+}
+
+func (m *overloadModel) runPeriod(burstMultiple int, duration time.Duration) periodResult {
+	m.mutex.Lock()
+	m.burstMultiple, m.refusalCounts, m.maxBacklog, m.maxProbeTime = burstMultiple, map[string]int{}, 0, 0
+	m.mutex.Unlock()
+	time.Sleep(duration)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return periodResult{m.refusalCounts["burst"], m.refusalCounts["quiet"], m.maxBacklog, m.maxProbeTime}
+}
+
+// runOverloadModel repeats scanCount scans of the bursting tenant's backlog.
+func runOverloadModel(t *testing.T, costFactor float64, scanCount int, test func(*testing.T, *overloadModel)) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		m := &overloadModel{scheduler: scheduler, costFactor: costFactor, backlogs: map[string]int64{}}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer m.tasks.Wait()
+		defer cancel()
+		m.startTenant(ctx, "burst", func() int { return m.burstMultiple })
+		m.startTenant(ctx, "quiet", func() int { return 1 })
+		m.startMonitor(ctx)
+		for range scanCount {
+			m.repeatTask(ctx, time.Second, func() func() {
+				cost := m.getCost(m.backlogs["burst"], 0.08/searchCostDivisor)
+				return func() { m.computeFor(ctx, Search, "burst", cost) }
+			})
+		}
+		m.runPeriod(1, 10*time.Second+modelPushInterval/2)
+		test(t, m)
+	})
+}
+
+func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
+	const maxProbeTime = 5 * time.Second
+	// The offered writes need 1.1 cores at a cost factor of 1.
+	for _, loadFactor := range []float64{1.5, 3} {
+		runOverloadModel(t, loadFactor/1.1, 1, func(t *testing.T, m *overloadModel) {
+			first, second := m.runPeriod(admission.BurstFactor, time.Minute), m.runPeriod(admission.BurstFactor, time.Minute)
+			recovery, later := m.runPeriod(1, 30*time.Second), m.runPeriod(1, 10*time.Second)
+			for _, result := range []periodResult{first, second, recovery, later} {
+				if result.quietRefusals > 0 || result.maxProbeTime > maxProbeTime {
+					t.Errorf("at %.1f times the capacity, a baseline was refused or a probe took over %s: %+v", loadFactor, maxProbeTime, result)
+				}
+			}
+			if second.burstRefusals == 0 || second.maxBacklog > first.maxBacklog*11/10 {
+				t.Errorf("at %.1f times the capacity, the backlog keeps growing: %+v, then %+v", loadFactor, first, second)
+			}
+			if later.burstRefusals > 0 || later.maxBacklog > 2*modelRoundBytes {
+				t.Errorf("at %.1f times the capacity, the overload outlasts the burst by 30s: %+v", loadFactor, later)
+			}
+		})
+	}
+}
+
+func TestBurstThatFitsBesideItsSearchesIsNotRefused(t *testing.T) {
+	runOverloadModel(t, 0.75/1.1, 1, func(t *testing.T, m *overloadModel) {
+		if result := m.runPeriod(admission.BurstFactor, 2*time.Minute); result.burstRefusals > 0 {
+			t.Errorf("writes of 0.75 cores were refused: %+v", result)
+		}
+	})
+}
+
+func TestFloodOfItsOwnSearchesLeavesTheBacklogOfABurstBounded(t *testing.T) {
+	runOverloadModel(t, 0.9/1.1, 6, func(t *testing.T, m *overloadModel) {
+		if result := m.runPeriod(admission.BurstFactor, 2*time.Minute); result.maxBacklog > 1<<30 {
+			t.Errorf("the backlog exceeds 1 GiB: %+v", result)
+		}
+	})
+}
+
+func TestFloodOfSearchesRefusesNoBurstThatFitsAlone(t *testing.T) {
+	knownbug.Expect(t, "A flood of searches worsens an overload", func() (err error) {
+		runOverloadModel(t, 0.9/1.1, 6, func(_ *testing.T, m *overloadModel) {
+			if result := m.runPeriod(admission.BurstFactor, 2*time.Minute); result.burstRefusals > 0 {
+				err = fmt.Errorf("writes of 0.9 cores were refused: %+v", result)
+			}
+		})
+		return err
+	})
+}
