@@ -85,6 +85,10 @@ func (s *services) publishForController(ctx context.Context, publication control
 }
 
 func (s *services) publishLevel0Objects(ctx context.Context, publication controller.Publication) error {
+	if publication.OnlyReplacesMarkers {
+		_, err := s.compactor.ReplaceCorruptMarkers(ctx)
+		return err
+	}
 	if publication.Partition == controller.AllPartitions {
 		return s.compactor.RecoverLevel0(ctx)
 	}

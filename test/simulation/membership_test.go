@@ -269,6 +269,10 @@ func (t *term) startPublications() {
 
 func (t *term) runPublication(publication controller.Publication) error {
 	ctx := context.Background()
+	if publication.OnlyReplacesMarkers {
+		_, err := t.storage.ReplaceCorruptMarkers(ctx)
+		return err
+	}
 	if t.world.policy.PackAge > 0 {
 		return t.recoverWithPacks(ctx, publication)
 	}

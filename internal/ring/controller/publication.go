@@ -15,7 +15,9 @@ type Publication struct {
 	Notices model.IDSet
 	// NeedsLatestTimestamp asks for the latest timestamp of all manifests, as they are afterwards.
 	NeedsLatestTimestamp bool
-	cause                publicationCause
+	// OnlyReplacesMarkers publishes nothing. It replaces the corrupt version markers that keep running replicas from publishing.
+	OnlyReplacesMarkers bool
+	cause               publicationCause
 }
 
 // AllPartitions is not the ID of any partition.
@@ -31,6 +33,8 @@ type publicationCause struct {
 	drainedPlacement uint64
 	// generationFloor identifies a rebuild, and settledVersion the ring under which its nodes held no more data.
 	generationFloor, settledVersion uint64
+	// drainTimeoutCount is the number of times that drainTimeout has passed since the last change of the ring.
+	drainTimeoutCount int64
 }
 
 type publicationKey struct {

@@ -45,6 +45,8 @@ func (d *decision) haveAllDrained(placement ring.Placement, partitions []ring.Pa
 		d.requestPublication(partition)
 		if failsQueries {
 			d.requestOverduePublication(placement, partition)
+		} else {
+			d.requestMarkerReplacement(placement, partition)
 		}
 		if partition.IsLost() {
 			allDrained = d.haveSurvivorsDrained(placement, partition) && allDrained

@@ -97,9 +97,22 @@ func (d *decision) requestPublication(partition ring.Partition) {
 // requestOverduePublication publishes for a partition whose running quorum has not drained it within drainTimeout. Replicas do not
 // defer a corrupt section, so it would keep placement in the read sets, with its partitions that have no running quorum.
 func (d *decision) requestOverduePublication(placement ring.Placement, partition ring.Partition) {
-	if d.now.Sub(d.lastChange) >= drainTimeout && d.replies.hasQuorum(partition, isReady) && !d.hasQuorumDrained(placement, partition) {
+	if d.isDrainOverdue(placement, partition) {
 		d.requirePublication(Publication{Partition: partition.ID})
 	}
+}
+
+// requestMarkerReplacement is requestOverduePublication for a placement that fails no query. Its replicas may only be busy, so it
+// leaves the merges to them. It repeats after each drainTimeout, since the damage may begin later.
+func (d *decision) requestMarkerReplacement(placement ring.Placement, partition ring.Partition) {
+	if d.isDrainOverdue(placement, partition) {
+		cause := publicationCause{drainTimeoutCount: int64(d.now.Sub(d.lastChange) / drainTimeout)}
+		d.requirePublication(Publication{Partition: AllPartitions, OnlyReplacesMarkers: true, cause: cause})
+	}
+}
+
+func (d *decision) isDrainOverdue(placement ring.Placement, partition ring.Partition) bool {
+	return d.now.Sub(d.lastChange) >= drainTimeout && d.replies.hasQuorum(partition, isReady) && !d.hasQuorumDrained(placement, partition)
 }
 
 func isReady(status *ring.ReplicaStatus) bool { return status.Ready }

@@ -140,3 +140,17 @@ func TestControllerPublishesForRunningReplicasThatKeepStoppedOnesInTheReadSets(t
 	}
 	c.runUntilSettled(3, 3*time.Minute)
 }
+
+func TestControllerOnlyReplacesMarkersForAnOverdueDrainThatFailsNoQuery(t *testing.T) {
+	c := startSettledCluster(t, 6)
+	c.editStatus = func(_ model.NodeID, status *ring.ReplicaStatus) {
+		if _, hasReplacedMarkers := c.ledgers[controller.AllPartitions]; !hasReplacedMarkers {
+			status.OldestPlacement = 1
+		}
+	}
+	c.editRing(func(state *ring.State) error { return state.RemoveNode(c.nodes[5].ID) })
+	c.runUntilSettled(5, 3*time.Minute)
+	if len(c.ledgers) != 1 {
+		t.Errorf("the controller has published for the partitions %v, expected only AllPartitions", c.ledgers)
+	}
+}

@@ -83,7 +83,7 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 	if publishError == nil {
 		return nil
 	}
-	hasDeferred, err := r.replaceCorruptMarkers(ctx)
+	hasDeferred, err := r.ReplaceCorruptMarkers(ctx)
 	if err != nil {
 		return errors.Join(publishError, err)
 	}
@@ -105,9 +105,9 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 	return publishObjects(ctx)
 }
 
-// replaceCorruptMarkers lets the tenants whose deferrals could not be recorded wait for a rebuild, so that the others need not.
-// Only a recovery does so: elsewhere, the unpublished objects fail no query.
-func (r *Repairer) replaceCorruptMarkers(ctx context.Context) (hasReplaced bool, _ error) {
+// ReplaceCorruptMarkers lets the tenants whose deferrals could not be recorded wait for a rebuild, so that the others need not.
+// Only a recovery or an overdue ring change does so: elsewhere, nothing waits for the unpublished objects.
+func (r *Repairer) ReplaceCorruptMarkers(ctx context.Context) (hasReplaced bool, _ error) {
 	tenants, err := r.store.ListDeferredTenants(ctx)
 	for _, tenant := range tenants {
 		isReplaced, replaceError := r.store.ReplaceCorruptMarker(ctx, tenant)
