@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ringlog/internal/envelope"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -113,18 +112,20 @@ func TestRestartKeepsTheReadableCopyOfARecord(t *testing.T) {
 	}
 }
 
-func TestCorruptRecordWhoseOtherHolderIsGoneStopsFailingQueries(t *testing.T) {
+// No running replica can tell whether the record was acknowledged, so its queries must fail instead of omitting it.
+func TestCorruptRecordIsListedUntilItsOtherHolderReturns(t *testing.T) {
 	p := newTestPartition(t)
 	id := p.appendRecord(0, 1).ID
 	p.nodes[1].isStopped = true
 	p.nodes[0].failReads(id, envelope.ErrCorrupt)
 	p.runFor(10 * time.Minute)
-	knownbug.Expect(t, "A corrupt record beside a dead node needs an operator", func() error {
-		if p.nodes[0].GetStatus().DamagedCount > 0 {
-			return errors.New("the replica still lists a record that no running replica can read")
-		}
-		return nil
-	})
+	requireEqualSlices(t, "the damaged and the listed records", []int{p.nodes[0].GetStatus().DamagedCount, p.listRecordCounts()[0]}, 1, 1)
+	p.nodes[1].isStopped = false
+	p.runFor(repairTime + testPolicy.FlushAge)
+	p.requireHoldings(allRanks, 0, 1)
+	if p.isLossReported {
+		t.Error("a possible loss was reported")
+	}
 }
 
 func TestReplicaWithUnreadableFilesCatchesUpOnlyFromCompletePeers(t *testing.T) {

@@ -1,4 +1,4 @@
-# An undecodable record needs an operator (open)
+# An undecodable record needs an operator (a limit)
 
 **Found by** the maintainers, as a limit of [the quarantine](../../decisions/catalog-damage.md#an-undecodable-record). No input is known that
 produces such a record.
@@ -12,4 +12,4 @@ Omitting them is the silent loss of acknowledged lines. So it fails, until someo
 keeps the bytes for that, and lets the flushes of all other records continue. Decoding each record before its acknowledgement would not end the case: a later release, or
 the flush's writer, could still fail on it.
 
-**Tests.** `TestUndecodableRecordNeedsNoOperator` is expected to fail.
+**Tests.** `TestUndecodableRecordIsQuarantinedByItself` and `TestUndecodableRecordIsKeptAndNamedByEachCompaction` check the safe behavior.

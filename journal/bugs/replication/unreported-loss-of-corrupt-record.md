@@ -21,4 +21,4 @@ peer loses its disk before the record is dropped.
 
 A record is corrupt on A, B lacks it, and C is gone. Either A and C acknowledged it, or only A stored it. A and B have the same
 disks and messages in both histories. Dropping the record gives a wrong answer in the first, so the queries must fail until C
-returns or an operator declares it lost. `TestCorruptRecordWhoseOtherHolderIsGoneStopsFailingQueries` is expected to fail.
+returns or an operator declares it lost. `TestCorruptRecordIsListedUntilItsOtherHolderReturns` checks that.
