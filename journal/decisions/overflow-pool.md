@@ -23,4 +23,4 @@ bound on buffered bytes, but lowered one tenant's concurrent unread uploads on a
 connections. It was reverted: every client near the node paid for the distant ones. A window that grows only while a handler reads would keep both,
 and `net/http` has none.
 
-A reply with a very long line is now reserved when it arrives. That does not remove its copies, so that issue stays open, with the one of publishing.
+A reply with a very long line is reserved when it arrives. That does not remove its copies, so a push [may not store one](../bugs/memory/long-lines-exceed-memory.md).
