@@ -36,15 +36,24 @@ func EstimateScanMemory(inputs []Input) int64 { return sumInputMemory(inputs, sc
 // an object in counted has is not distinct. A joined section must be the only input.
 func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, counted ...catalog.Object,
 ) (Counts, error) {
-	return CountEntriesWithin(ctx, store, inputs, timeRange, 0, counted...)
+	return CountEntriesWithin(ctx, store, inputs, CountOptions{TimeRange: timeRange, Counted: counted})
 }
 
-// CountEntriesWithin is CountEntries with the limit maxKeyBytes, if positive, on each of the stream keys of the block lists and of the
-// open blocks. More than block.MinMergeSources inputs that exceed it give block.ErrMemoryLimit.
-func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
-	counted ...catalog.Object,
-) (Counts, error) {
-	return countEntries(ctx, nil, store, inputs, block.ScanOptions{TimeRange: timeRange, MaxKeyBytes: maxKeyBytes}, NewInput(counted), nil)
+// CountOptions extends the arguments of CountEntries.
+type CountOptions struct {
+	TimeRange model.TimeRange
+	Counted   []catalog.Object
+	// MaxKeyBytes, if positive, limits each of the stream keys of the block lists and of the open blocks. More than block.MinMergeSources
+	// inputs that exceed it give block.ErrMemoryLimit.
+	MaxKeyBytes int64
+	// VisitRun, if not nil, receives the merged entries. It must not retain them.
+	VisitRun func(model.Run)
+}
+
+// CountEntriesWithin is CountEntries with options.
+func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Input, options CountOptions) (Counts, error) {
+	scanOptions := block.ScanOptions{TimeRange: options.TimeRange, MaxKeyBytes: options.MaxKeyBytes}
+	return countEntries(ctx, nil, store, inputs, scanOptions, NewInput(options.Counted), nil, options.VisitRun)
 }
 
 // ListSharingObjects returns those of others that have an entry of object.
@@ -60,7 +69,7 @@ func (m *Merger) ListSharingObjects(ctx context.Context, object catalog.Object, 
 	}
 	defer reservation.Release()
 	isShared := map[string]bool{}
-	_, err = countEntries(ctx, nil, m.store, inputs, block.ScanOptions{TimeRange: model.AllTime}, NewInput(others), func(key string) { isShared[key] = true })
+	_, err = countEntries(ctx, nil, m.store, inputs, block.ScanOptions{TimeRange: model.AllTime}, NewInput(others), func(key string) { isShared[key] = true }, nil)
 	return slices.DeleteFunc(slices.Clone(others), func(other catalog.Object) bool { return !isShared[other.Key()] }), err
 }
 
@@ -81,7 +90,7 @@ func describeAsObjects(sections []Section) (objects []catalog.Object, bucketKeys
 
 // countEntries is CountEntriesWithin. slot may be nil. onCopy, if not nil, gets the key of the section that has a copy.
 func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, options block.ScanOptions,
-	counted []Section, onCopy func(key string),
+	counted []Section, onCopy func(key string), visitRun func(model.Run),
 ) (counts Counts, err error) {
 	defer recovery.RecoverTo(&err)
 	runRead := func(read func() error) error { return slot.RunBlocking(ctx, read) }
@@ -89,6 +98,9 @@ func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, i
 	fetchDirectly := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), bucketKeys[key]) })
 	fetch := func(reads []block.Read) error { return runRead(func() error { return fetchDirectly(reads) }) }
 	prober := probe.New(objects, probe.NewFinder(fetch), func(run model.Run, results []probe.Result, probeError error) error {
+		if visitRun != nil {
+			visitRun(run)
+		}
 		for index, entry := range run.Entries {
 			if probeError == nil && results[index] == probe.Absent {
 				counts.Add(Counts{DistinctEntries: 1, RawBytes: int64(len(entry.Line) + len(entry.Metadata))})

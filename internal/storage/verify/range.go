@@ -18,12 +18,16 @@ import (
 // verifyRange decodes and counts the entries in timeRange, and finds each damaged section.
 //
 // A day may have thousands of checked runs, which no merge could hold. Each of their objects is therefore decoded by
-// itself, and probed against those before it. That also verifies I13.
+// itself, and compared with those before it. That also verifies I13.
 func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, objects []catalog.Object, level0Inputs []merge.Input) *rangeResult {
 	result := &rangeResult{}
 	slices.SortFunc(objects, func(a, b catalog.Object) int { return cmp.Compare(a.Section.TimeRange.Min, b.Section.TimeRange.Min) })
-	var unchecked, counted, overlapping []catalog.Object
-	for _, object := range objects {
+	var unchecked, counted []catalog.Object
+	// overlapping holds indexes of objects.
+	var overlapping []int
+	identities := v.newIdentityIndex(objects)
+	defer identities.releaseMemory()
+	for index, object := range objects {
 		result.objectCount++
 		result.storedBytes += object.Size
 		footer, err := merge.ReadTenantFooter(ctx, v.dataStore.Bucket(), object.Key(), object.Size)
@@ -38,16 +42,24 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 			unchecked = append(unchecked, object)
 			continue
 		}
-		overlapping = slices.DeleteFunc(overlapping, func(other catalog.Object) bool { return !other.Section.TimeRange.Overlaps(object.Section.TimeRange) })
-		counts, err := v.countEntries(ctx, []merge.Input{merge.NewInput([]catalog.Object{object})}, timeRange, overlapping...)
+		overlapping = slices.DeleteFunc(overlapping, func(other int) bool {
+			hasEnded := !objects[other].Section.TimeRange.Overlaps(object.Section.TimeRange)
+			if hasEnded {
+				identities.removeObject(other)
+			}
+			return hasEnded
+		})
+		counts, err := v.countObjectEntries(ctx, identities, index, overlapping, timeRange)
 		if err != nil {
+			identities.removeObject(index)
 			result.problems = append(result.problems, err)
 			continue
 		}
 		result.counts.Add(counts)
 		counted = append(counted, object)
-		overlapping = append(overlapping, object)
-		if copyCount := counts.StoredEntries - counts.DistinctEntries; copyCount > 0 && catalog.AreChecked(overlapping) {
+		overlapping = append(overlapping, index)
+		copyCount := counts.StoredEntries - counts.DistinctEntries
+		if copyCount > 0 && catalog.AreChecked(selectObjects(objects, overlapping, func(int) bool { return true })) {
 			result.problems = append(result.problems, fmt.Errorf("object %s shares %d entries with other checked objects; run 'ringlog admin rebuild %s'",
 				object.Key(), copyCount, catalog.ManifestKey(object.Section.Tenant)))
 		}
@@ -56,16 +68,41 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 	return result
 }
 
+func selectObjects(objects []catalog.Object, indexes []int, isSelected func(index int) bool) (selected []catalog.Object) {
+	for _, index := range indexes {
+		if isSelected(index) {
+			selected = append(selected, objects[index])
+		}
+	}
+	return selected
+}
+
+// countObjectEntries counts the entries of one object of identities. Those that an object in overlapping has are not distinct. It
+// probes an indexed object only after a hash has matched, in a second pass.
+func (v *verifier) countObjectEntries(ctx context.Context, identities *identityIndex, object int, overlapping []int, timeRange model.TimeRange,
+) (merge.Counts, error) {
+	inputs, sharing := []merge.Input{merge.NewInput(identities.objects[object : object+1])}, map[int]bool{}
+	selectProbed := func() []catalog.Object {
+		return selectObjects(identities.objects, overlapping, func(other int) bool { return !identities.indexed[other] || sharing[other] })
+	}
+	visitRun := identities.startObject(object, sharing)
+	counts, err := v.countEntries(ctx, inputs, merge.CountOptions{TimeRange: timeRange, Counted: selectProbed(), VisitRun: visitRun})
+	if err != nil || len(sharing) == 0 {
+		return counts, err
+	}
+	return v.countEntries(ctx, inputs, merge.CountOptions{TimeRange: timeRange, Counted: selectProbed()})
+}
+
 // verifyUnchecked adds the entries of inputs to result. If their merge fails, it finds each damaged section.
 func (v *verifier) verifyUnchecked(ctx context.Context, result *rangeResult, inputs []merge.Input, timeRange model.TimeRange, counted []catalog.Object) {
-	counts, mergeError := v.countEntries(ctx, inputs, timeRange, counted...)
+	counts, mergeError := v.countEntries(ctx, inputs, merge.CountOptions{TimeRange: timeRange, Counted: counted})
 	result.counts.Add(counts)
 	if mergeError == nil {
 		return
 	}
 	previousCount := len(result.problems)
 	for _, stored := range slices.Concat(inputs...) {
-		if _, err := v.countEntries(ctx, []merge.Input{{stored}}, timeRange); err != nil {
+		if _, err := v.countEntries(ctx, []merge.Input{{stored}}, merge.CountOptions{TimeRange: timeRange}); err != nil {
 			result.problems = append(result.problems, err)
 		}
 	}
@@ -76,17 +113,17 @@ func (v *verifier) verifyUnchecked(ctx context.Context, result *rangeResult, inp
 
 // countEntries repeats a merge whose labels exceed its reservation with the largest one, and then as two merges, whose
 // common entries count as distinct.
-func (v *verifier) countEntries(ctx context.Context, inputs []merge.Input, timeRange model.TimeRange, counted ...catalog.Object) (merge.Counts, error) {
-	counts, err := v.countWithMemory(ctx, inputs, timeRange, merge.EstimateScanMemory(inputs), counted)
+func (v *verifier) countEntries(ctx context.Context, inputs []merge.Input, options merge.CountOptions) (merge.Counts, error) {
+	counts, err := v.countWithMemory(ctx, inputs, options, merge.EstimateScanMemory(inputs))
 	if errors.Is(err, block.ErrMemoryLimit) {
-		counts, err = v.countWithMemory(ctx, inputs, timeRange, math.MaxInt64, counted)
+		counts, err = v.countWithMemory(ctx, inputs, options, math.MaxInt64)
 	}
 	if !errors.Is(err, block.ErrMemoryLimit) || len(inputs) <= block.MinMergeSources {
 		return counts, err
 	}
 	counts = merge.Counts{}
 	for half := range slices.Chunk(inputs, (len(inputs)+1)/2) {
-		halfCounts, err := v.countEntries(ctx, half, timeRange, counted...)
+		halfCounts, err := v.countEntries(ctx, half, options)
 		if counts.Add(halfCounts); err != nil {
 			return counts, err
 		}
@@ -95,14 +132,14 @@ func (v *verifier) countEntries(ctx context.Context, inputs []merge.Input, timeR
 }
 
 // countWithMemory reserves up to memoryBytes, and lets the stream keys take half of that.
-func (v *verifier) countWithMemory(ctx context.Context, inputs []merge.Input, timeRange model.TimeRange, memoryBytes int64, counted []catalog.Object,
-) (merge.Counts, error) {
+func (v *verifier) countWithMemory(ctx context.Context, inputs []merge.Input, options merge.CountOptions, memoryBytes int64) (merge.Counts, error) {
 	reservation, err := v.memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: memoryBytes})
 	if err != nil {
 		return merge.Counts{}, err
 	}
 	defer reservation.Release()
-	return merge.CountEntriesWithin(ctx, v.dataStore, inputs, timeRange, reservation.GetBytes()/2, counted...)
+	options.MaxKeyBytes = reservation.GetBytes() / 2
+	return merge.CountEntriesWithin(ctx, v.dataStore, inputs, options)
 }
 
 // verifyIndex decodes the terms and postings of a section, which only queries read.
@@ -120,7 +157,7 @@ func (v *verifier) verifyIndex(ctx context.Context, section merge.Section) error
 
 // verifySection decodes the entries and the index of a section.
 func (v *verifier) verifySection(ctx context.Context, section merge.Section) error {
-	if _, err := v.countEntries(ctx, []merge.Input{{section}}, model.AllTime); err != nil {
+	if _, err := v.countEntries(ctx, []merge.Input{{section}}, merge.CountOptions{TimeRange: model.AllTime}); err != nil {
 		return err
 	}
 	return v.verifyIndex(ctx, section)

@@ -185,7 +185,7 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 
 // hasReadableEntries reports whether verifyRange finds no damage in section.
 func (v *verifier) hasReadableEntries(ctx context.Context, section merge.Section) bool {
-	_, err := v.countEntries(ctx, []merge.Input{{section}}, model.AllTime)
+	_, err := v.countEntries(ctx, []merge.Input{{section}}, merge.CountOptions{TimeRange: model.AllTime})
 	return err == nil
 }
 

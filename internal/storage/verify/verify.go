@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
@@ -49,6 +50,8 @@ type verifier struct {
 	level0 *level0Index
 	// dataStore reads the data objects.
 	dataStore *catalog.Store
+	// indexCapacity is identityIndex.totalCapacity.
+	indexCapacity *atomic.Int64
 	// acquireLargeSlot waits until the tenant is one of maxLargeTenants. Further calls return at once.
 	acquireLargeSlot func()
 	// reportBytes adds the size of verified objects to the progress.
@@ -63,6 +66,7 @@ type verifier struct {
 func Run(ctx context.Context, store *catalog.Store, options Options) (Report, error) {
 	environment := store.Environment()
 	total := verifier{store: store, memory: options.Memory, level0: &level0Index{ids: catalog.Level0Set{}, sectionsByTenant: map[string][]level0Section{}}}
+	total.indexCapacity = new(atomic.Int64)
 	total.dataStore = catalog.NewStore(catalog.Config{Bucket: prefetchedBucket{store.Bucket()}, Environment: &environment})
 	if options.ExpectedLevel0 == nil {
 		total.report.Limitations = limitationsWithoutReplicas
@@ -109,7 +113,7 @@ func Run(ctx context.Context, store *catalog.Store, options Options) (Report, er
 func (v *verifier) verifyConcurrently(count int, verifyItem func(item *verifier, index int)) {
 	var reportMutex sync.Mutex
 	_ = v.store.Environment().RunTasks(count, maxParallelReads, func(index int) error {
-		item := verifier{store: v.store, dataStore: v.dataStore, memory: v.memory, level0: v.level0}
+		item := verifier{store: v.store, dataStore: v.dataStore, memory: v.memory, level0: v.level0, indexCapacity: v.indexCapacity}
 		verifyItem(&item, index)
 		reportMutex.Lock()
 		defer reportMutex.Unlock()
