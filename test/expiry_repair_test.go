@@ -105,12 +105,11 @@ func TestRebuiltRingFlushesABackfillWithoutAFlushOfTheCluster(t *testing.T) {
 	}
 }
 
-// The upload of a paused replica is a second level-0 object with the records that another replica has flushed.
-func TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--publish-interval=1h"}})
-	client, store := cluster.getClient(t, 0, "acme"), cluster.openBucket(t)
-	client.push(newStream(labels{"app": "a"}, baseTime.Add(-10*24*time.Hour), "expired"))
+// expireFlushedLine flushes a line, and expires it. uploadCopy stores a second level-0 object with that line, like a replica whose PUT has
+// timed out, or that is paused and then killed.
+func expireFlushedLine(t *testing.T, cluster testCluster) (uploadCopy func()) {
+	store := cluster.openBucket(t)
+	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime.Add(-10*24*time.Hour), "expired"))
 	cluster.flush(t)
 	key := listKeys(t, store, "level0/")[0]
 	data, _, err := store.Get(t.Context(), key, "")
@@ -118,15 +117,54 @@ func TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload(t *testing.T) {
 	cluster.runAdmin(t, "tenant", "set", "acme", "retention=7d", "--confirm").requireExit(0)
 	cluster.compact(t, 0)
 	requireEqual(t, int64(0), cluster.verifyBucket(t).StoredEntries)
-	partition, id, _ := catalog.ParseLevel0Key(key)
-	id.Sequence += 1000
-	requireNoError(t, store.Put(t.Context(), catalog.Level0Key(partition, id), data))
+	return func() {
+		partition, id, _ := catalog.ParseLevel0Key(key)
+		id.Sequence += 1000
+		requireNoError(t, store.Put(t.Context(), catalog.Level0Key(partition, id), data))
+	}
+}
+
+func TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--publish-interval=1h"}})
+	client, uploadCopy := cluster.getClient(t, 0, "acme"), expireFlushedLine(t, cluster)
+	uploadCopy()
 	cluster.runAdmin(t, "tenant", "set", "acme", "retention=30d").requireExit(0)
 	cluster.compact(t, 0)
+	requireEqual(t, 0, len(client.queryLines(`{app="a"}`, "since=20d")))
+
+	// A backup publishes every stored object.
+	expireFlushedLine(t, cluster)()
+	cluster.getClient(t, 0, "").send(http.MethodPost, "/admin/cluster/publish", nil).requireStatus(http.StatusNoContent)
+	cluster.runAdmin(t, "tenant", "set", "acme", "retention=30d").requireExit(0)
 	knownbug.Expect(t, "A longer retention can return a copy of expired lines", func() error {
 		if lines := client.queryLines(`{app="a"}`, "since=20d"); len(lines) > 0 {
 			return fmt.Errorf("the search returns %q", lines)
 		}
 		return nil
 	})
+}
+
+func TestLongerRetentionReturnsNoExpiredLineOfARebuiltLedger(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--publish-interval=1h"}})
+	store := cluster.openBucket(t)
+	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime.Add(-10*24*time.Hour), "expired"))
+	cluster.flush(t)
+	key := listKeys(t, store, "level0/")[0]
+	data, _, err := store.Get(t.Context(), key, "")
+	requireNoError(t, err)
+	cluster.compact(t, 0)
+	// A later publication removes the object from the sources of the manifest.
+	expireFlushedLine(t, cluster)
+	requireNoError(t, store.Put(t.Context(), key, data))
+	partition, _, _ := catalog.ParseLevel0Key(key)
+	ledgerKey := fmt.Sprint("ledgers/", partition)
+	for _, lost := range []string{ledgerKey, "versions/" + ledgerKey} {
+		requireNoError(t, store.Delete(t.Context(), lost))
+	}
+	cluster.runAdmin(t, "rebuild", ledgerKey, "--confirm").requireExit(0)
+	cluster.runAdmin(t, "tenant", "set", "acme", "retention=30d").requireExit(0)
+	cluster.compact(t, 0)
+	requireEqual(t, 0, len(cluster.getClient(t, 0, "acme").queryLines(`{app="a"}`, "since=20d")))
 }

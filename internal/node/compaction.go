@@ -34,7 +34,7 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		ReadRetention: s.tenants.ReadRetention, ReadConfirmedTime: s.clock.ConfirmTime, GetEarliestTime: s.clock.GetEarliestTime,
 		ListNotices: s.listNotices, ReportNotices: s.collectNoticeReports, GetCachedRetention: s.tenants.GetCachedRetention,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
-		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention,
+		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention, PrepareOrphans: s.prepareOrphans,
 		ReadIrrevocableDeletions: s.readIrrevocableDeletions,
 		DeletionDelay:            max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
 		IsOwner:                  s.isJobOwner, Cluster: s, Replicas: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,

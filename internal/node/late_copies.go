@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/tenant"
 	"ringlog/internal/version"
@@ -52,11 +53,25 @@ func (s *services) hideLateCopies(ctx context.Context, tenantIDs []string) {
 
 // prepareRetiredRecords calls hideLateCopies for the tenants of which records may have an expired entry.
 func (s *services) prepareRetiredRecords(ctx context.Context, records []*replica.Record) {
-	_ = s.tenants.Refresh(ctx) // A paused node may lack a shorter retention. Without the bucket, the upload fails too.
+	sections := make([]model.Section, len(records))
+	for index, record := range records {
+		sections[index] = model.Section{Tenant: record.Tenant, TimeRange: record.TimeRange}
+	}
+	s.prepareOrphans(ctx, []model.Level0Object{{Sections: sections}})
+}
+
+// prepareOrphans calls hideLateCopies for the tenants of which objects may have an expired entry.
+func (s *services) prepareOrphans(ctx context.Context, objects []model.Level0Object) {
+	if len(objects) == 0 {
+		return
+	}
+	_ = s.tenants.Refresh(ctx) // A paused node may lack a shorter retention. Without the bucket, the caller fails too.
 	minTimestamps := map[string]int64{}
-	for _, record := range records {
-		if previous, exists := minTimestamps[record.Tenant]; !exists || record.TimeRange.Min < previous {
-			minTimestamps[record.Tenant] = record.TimeRange.Min
+	for _, object := range objects {
+		for _, section := range object.Sections {
+			if previous, exists := minTimestamps[section.Tenant]; !exists || section.TimeRange.Min < previous {
+				minTimestamps[section.Tenant] = section.TimeRange.Min
+			}
 		}
 	}
 	now := s.clock.Now()

@@ -42,7 +42,7 @@ func (n *node) recordSettings(ctx context.Context, s *services) error {
 			if n.runningServices.Load() != s {
 				return tenant.ErrNotStarted
 			}
-			return s.PublishCluster(ctx)
+			return s.publishAcknowledged(ctx)
 		},
 		// s.compactor exists once Publish has succeeded, or the node serves a repair.
 		FindHarmlessCutoff: func(ctx context.Context, tenantID string, deletion model.Deletion) (int64, error) {

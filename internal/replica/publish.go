@@ -64,6 +64,10 @@ func (r *Replica) advancePublish(now time.Time) {
 		}
 		requested = requested.Union(publish.Requested)
 	}
+	if redundant := r.selectRedundantNotices(now); len(redundant) > 0 {
+		r.startPublish(&r.publisher, now, redundant)
+		return
+	}
 	batch := r.selectPublishBatch(now, requested)
 	if packs := r.advancePackPublication(now, requested, len(batch) > 0); len(packs) > 0 {
 		r.startPublish(&r.publisher, now, append(packs, batch...))
@@ -79,6 +83,25 @@ func (r *Replica) advancePublish(now time.Time) {
 	default:
 		r.startPublish(&r.publisher, now, batch)
 	}
+}
+
+// isRedundant reports whether the records of notice are published by other objects, as after an upload that was paused. The replica would
+// drop those records unflushed, so the manifests need no entry of the object, which could be a copy of an expired one.
+func (r *Replica) isRedundant(notice *Notice) bool {
+	// The first record is checked by itself, because that does not allocate.
+	return len(notice.Covers) > 0 && !notice.Object.ID.IsPack() &&
+		r.savedState.isPublished(model.ID{Writer: notice.Covers[0].Writer, Sequence: notice.Covers[0].From}) &&
+		len(r.savedState.selectUnpublished(notice.Covers)) == 0
+}
+
+// selectRedundantNotices returns those of small tenants. They are due at once, before a pack or a forced publication takes their entries.
+func (r *Replica) selectRedundantNotices(now time.Time) (redundant []*Notice) {
+	for _, notice := range r.notices {
+		if id := notice.Object.ID; r.isRedundant(notice.Notice) && !id.IsLargeTenantObject() && !r.state.isPublished(id) && !now.Before(notice.retryTime) {
+			redundant = append(redundant, notice.Notice)
+		}
+	}
+	return redundant
 }
 
 // selectPublishBatch returns the oldest unpublished notices if they are due, and otherwise nil. It omits those that
@@ -135,7 +158,13 @@ func (r *Replica) startPublishAttempt(publisher *job, now time.Time, batch []*No
 
 func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {
 	started := r.startPublishAttempt(publisher, now, batch)
-	r.environment.Publish(ListNoticeObjects(batch), func(err error) { r.finishPublish(publisher, started, batch, err) })
+	objects := ListNoticeObjects(batch)
+	for index, notice := range batch {
+		if r.isRedundant(notice) {
+			objects[index].Sections = nil
+		}
+	}
+	r.environment.Publish(objects, func(err error) { r.finishPublish(publisher, started, batch, err) })
 }
 
 // finishPublish drops the notices of the published objects of batch. The attempt counts as failed if there are none.

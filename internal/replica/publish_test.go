@@ -52,3 +52,43 @@ func TestSlowClockGivesNoTenantABoundOfItsOwn(t *testing.T) {
 		t.Errorf("the watermark is %+v, expected only a Base after the local time %d", actual, p.now.UnixNano())
 	}
 }
+
+// pausedFlushEnvironment delays the result of each flush until resumeFlush, and counts the sections of its publications.
+type pausedFlushEnvironment struct {
+	*testNode
+	resumeFlush  func()
+	sectionCount int
+}
+
+func (e *pausedFlushEnvironment) Flush(id model.ID, records []*Record, done func(model.Level0Object, error)) {
+	e.testNode.Flush(id, records, func(object model.Level0Object, err error) { e.resumeFlush = func() { done(object, err) } })
+}
+
+func (e *pausedFlushEnvironment) Publish(objects []model.Level0Object, done func(error)) {
+	for _, object := range objects {
+		e.sectionCount += len(object.Sections)
+	}
+	e.testNode.Publish(objects, done)
+}
+
+func TestLateUploadOfPublishedRecordsAddsNothingToAManifest(t *testing.T) {
+	p := newTestPartition(t)
+	paused := &pausedFlushEnvironment{testNode: p.nodes[0]}
+	p.nodes[0].environment = paused
+	p.appendRecord(allRanks...)
+	p.nodes[0].RequestFlush(func() {})
+	p.runFor(time.Second)
+	resumeFlush := paused.resumeFlush
+	p.runFor(flushTimeout + 10*time.Second)
+	p.nodes[1].RequestPublish(func() {})
+	p.runFor(2 * time.Second)
+	p.requireHoldings(allRanks, 0, 0)
+
+	previousCount := paused.sectionCount
+	resumeFlush()
+	p.runFor(2 * time.Second)
+	p.requireHoldings(allRanks, 0, 0)
+	if paused.sectionCount != previousCount {
+		t.Errorf("the late object has published %d sections, expected none", paused.sectionCount-previousCount)
+	}
+}

@@ -170,6 +170,26 @@ func TestBackgroundMaintenanceAdoptsCompactsExpiresAndCollects(t *testing.T) {
 	})
 }
 
+func TestOrphanIsPublishedOnlyAfterItsPreparation(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		noticed, orphan := f.flushRecords(1, f.newRecord(push{"acme", 1, 1, time.Hour})), f.flushRecords(1, f.newRecord(push{"acme", 1, 1, time.Hour}))
+		preparedCount := 0
+		var node *Compactor
+		node = f.newCompactorWithConfig(Config{PrepareOrphans: func(ctx context.Context, objects []model.Level0Object) {
+			preparedCount += len(objects)
+			requireNoError(t, node.PublishNoticed(ctx, catalog.Level0Set{1: model.NewIDSet(noticed.ID)}))
+			f.requirePublished(noticed, true)
+			f.requirePublished(orphan, false)
+		}})
+		time.Sleep(day)
+		requireNoError(t, node.adoptOrphans(t.Context()))
+		f.requireEntries(1)
+		if preparedCount != 2 {
+			t.Errorf("the adoption prepared %d objects, expected 2", preparedCount)
+		}
+	})
+}
+
 func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {

@@ -58,6 +58,8 @@ type Config struct {
 	ReadIrrevocableDeletions func(ctx context.Context, tenant string) (model.Deletions, error)
 	// GetShortestRetention is as in publish.Config.
 	GetShortestRetention func(tenant string) time.Duration
+	// PrepareOrphans is as in publish.Config.
+	PrepareOrphans func(ctx context.Context, objects []model.Level0Object)
 	// GetEarliestTime, if not nil, returns the time by which queries hide expired entries.
 	GetEarliestTime func() time.Time
 	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.
@@ -143,7 +145,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
 		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects, RecheckMetrics: c.metrics.compacted, RefusalCounter: c.metrics.refusedOffers,
 		ListOwners: c.listWorkers, SendOffer: c.sendOffer, RoundDurations: c.metrics.roundDurations, Logger: config.Logger, Memory: config.Memory,
-		PackInterval: config.PackInterval, GetShortestRetention: config.GetShortestRetention,
+		PackInterval: config.PackInterval, GetShortestRetention: config.GetShortestRetention, PrepareOrphans: config.PrepareOrphans,
 		RoundInterval: min(cmp.Or(config.RoundInterval, config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
 	}
 	if config.Cluster != nil {

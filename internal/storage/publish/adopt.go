@@ -101,10 +101,31 @@ func (p *Publisher) deleteSelectedLevel0(ctx context.Context, deletionDelay time
 // time, for a forced compaction, it consults no clock and writes the final form where it can.
 func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff, packCutoff time.Time) error {
 	isForced := cutoff.IsZero()
+	return p.adoptSelected(ctx, isForced, func(info catalog.Level0Info) bool {
+		return isForced || !info.Modified.After(cutoff) && (!info.ID.IsPack() || !info.Modified.After(packCutoff))
+	})
+}
+
+// PublishSelected is PublishAll for the packs, and the objects in ids.
+func (p *Publisher) PublishSelected(ctx context.Context, ids catalog.Level0Set) error {
+	return p.adoptSelected(ctx, true, func(info catalog.Level0Info) bool { return info.ID.IsPack() || ids[info.Partition].Contains(info.ID) })
+}
+
+// PrepareOrphans calls Config.PrepareOrphans, if that is not nil.
+func (p *Publisher) PrepareOrphans(ctx context.Context, objects []model.Level0Object) {
+	if p.config.PrepareOrphans != nil {
+		p.config.PrepareOrphans(ctx, objects)
+	}
+}
+
+func (p *Publisher) adoptSelected(ctx context.Context, isForced bool, isSelected func(catalog.Level0Info) bool) error {
 	var failures parallel.ErrorSummary
 	var batch []model.Level0Object
 	var sectionCount, packSectionCount, flushCount int
 	publishBatch := func(isLast bool) {
+		if !isForced {
+			p.PrepareOrphans(ctx, batch)
+		}
 		err := p.publishAndRecord(ctx, batch, isForced, isForced && isLast)
 		if err == nil {
 			p.config.AdoptionCounter.Add(float64(len(batch)))
@@ -113,9 +134,7 @@ func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff, packCutoff time.Tim
 		batch, sectionCount, packSectionCount, flushCount = nil, 0, 0, 0
 	}
 	failures.Add(p.store.VisitLevel0(ctx, func(_, unpublished []catalog.Level0Info) error {
-		orphans := slices.DeleteFunc(unpublished, func(info catalog.Level0Info) bool {
-			return !isForced && (info.Modified.After(cutoff) || info.ID.IsPack() && info.Modified.After(packCutoff))
-		})
+		orphans := slices.DeleteFunc(unpublished, func(info catalog.Level0Info) bool { return !isSelected(info) })
 		for chunk := range slices.Chunk(orphans, merge.MaxParallelReads) {
 			objects, err := p.readLevel0Objects(ctx, chunk)
 			failures.Add(err)

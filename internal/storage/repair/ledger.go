@@ -49,10 +49,16 @@ func (r *Repairer) restorePublications(ctx context.Context, partition model.Part
 		return err
 	}
 	stored = slices.DeleteFunc(stored, func(object model.Level0Object) bool { return !unlisted[partition].Contains(object.ID) })
-	if err := r.publishInBatches(ctx, stored); err != nil {
+	// PrepareOrphans may publish, which fails while a collected object is in no ledger.
+	collected := unlisted[partition]
+	for _, object := range stored {
+		collected = collected.Subtract(model.NewIDSet(object.ID))
+	}
+	if err := r.store.MarkPublished(ctx, partition, collected); err != nil {
 		return err
 	}
-	return r.store.MarkPublished(ctx, partition, unlisted[partition])
+	r.config.Publisher.PrepareOrphans(ctx, stored)
+	return r.publishInBatches(ctx, stored)
 }
 
 // recordMissingObjects also names every unpublished pack, because the rebuilt ledger may no longer require it.
