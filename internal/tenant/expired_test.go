@@ -237,6 +237,12 @@ func TestLimitOnDeletionsRemovesNoneWithStoredEntries(t *testing.T) {
 	}
 	s.lengthenAndCheck(t, deletions[:model.MaxExpiries]...)
 
+	// A push into any range may be in progress until the retention has passed it.
+	s.recordExpiry(deletions[model.MaxExpiries])
+	s.lengthenAndCheck(t, deletions[:model.MaxExpiries]...)
+
+	s.getTime = func() time.Time { return time.UnixMicro(lengtheningTime).Add(24 * time.Hour) }
+	deletions[model.MaxExpiries].ArrivalEnd = s.getTime().UnixMicro()
 	hasStoredEntries[deletions[1].Query] = true
 	s.recordExpiry(deletions[model.MaxExpiries])
 	expected := slices.Concat(deletions[:2], deletions[3:model.MaxExpiries+1])

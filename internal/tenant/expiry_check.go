@@ -92,18 +92,19 @@ func (r *Registry) checkExpiries(ctx context.Context, expiries map[string][]mode
 }
 
 // removeUnusedDeletions makes room for added, by tenant, within model.MaxExpiries. It removes the oldest deletions in whose range no
-// entry is stored. It keeps those of all streams, one of which may hide the entries of a previous owner.
+// entry is stored, and no push is accepted. It keeps those of all streams, one of which may hide the entries of a previous owner.
 func (r *Registry) removeUnusedDeletions(ctx context.Context, added map[string]model.Deletions,
 	findCutoff func(tenant string, deletion model.Deletion) (int64, error),
 ) error {
 	unusedArrivalEnds := map[string][]int64{}
 	for tenant := range added {
 		kept := omitReplacedDeletions(r.content.Load().getExpiredEntries(tenant).Deletions, added[tenant]...)
+		minAccepted := r.getTime().Add(-r.content.Load().getRetentionPolicy(tenant).getLongestPeriod()).UnixNano()
 		for _, deletion := range kept {
 			if len(kept)+len(added[tenant])-len(unusedArrivalEnds[tenant]) <= model.MaxExpiries {
 				break
 			}
-			if deletion.HasSameSelectors(model.Deletion{Query: model.AllStreamsQuery}) {
+			if deletion.TimeRange.Max >= minAccepted || deletion.HasSameSelectors(model.Deletion{Query: model.AllStreamsQuery}) {
 				continue
 			}
 			if cutoff, err := findCutoff(tenant, deletion); err == nil && cutoff == deletion.TimeRange.Max {

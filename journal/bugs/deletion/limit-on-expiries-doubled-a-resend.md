@@ -10,6 +10,7 @@ If that makes no room, the new deletion is omitted, which can only let a late co
 
 **Cost.** At the limit, the change takes one more commit, and searches the manifest once for each examined deletion.
 
-**Remains, by reading.** The first backfill into such a range can be pushed between that search and the commit. Its resend is then stored again.
+**Second find, by reading.** The first backfill into such a range could be pushed between that search and the commit, and its resend was then stored again. So a deletion
+is now removed only after the longest retention has passed its range, since pushes are then rejected. Until then, a tenant at the limit gets no new deletion.
 
 **Test.** `TestLimitOnDeletionsRemovesNoneWithStoredEntries`.
