@@ -70,8 +70,7 @@ func (b *builder) assignOrigins(request *Request, origin uint64) {
 		})
 		for i := range entries {
 			needsOrigin := !hasFineClock && (!hasFineTimestamp || plausibleTimestamps.Contains(entries[i].Timestamp))
-			isTimestampShared := entries[i].Position > 0 || i+1 < len(entries) && entries[i+1].Position > 0
-			if !needsOrigin && !isTimestampShared {
+			if !needsOrigin && !isTimestampShared(entries, i) {
 				continue
 			}
 			if origin == 0 {
@@ -80,6 +79,11 @@ func (b *builder) assignOrigins(request *Request, origin uint64) {
 			entries[i].Origin = origin
 		}
 	}
+}
+
+// isTimestampShared reports whether another element of entries, which have their positions, has the timestamp of entries[index].
+func isTimestampShared(entries []model.Entry, index int) bool {
+	return entries[index].Position > 0 || index+1 < len(entries) && entries[index+1].Position > 0
 }
 
 // plausibleTimestamps ends in 2096. It is fixed, since an origin must not depend on the retention or on the current time.

@@ -41,12 +41,16 @@ func (b *builder) getImportLevelOrigin(metadata *metadataSummary, line []byte) u
 }
 
 // assignImportOrigins replaces assignOrigins for LokiImport. Its client sends all entries of a stream and timestamp in one push. The
-// occurrence distinguishes the equal ones, and includes the result of getImportLevelOrigin, so no identity depends on the other entries.
+// occurrence distinguishes the equal ones, and includes the result of getImportLevelOrigin, so no identity depends on the other levels.
 //
-// The entries share the origin keyHash, which keeps their order. Without a key, that is the origin in an agent's push with a fine clock.
+// The entries share the origin keyHash, which keeps their order. Without a key, the only entry of a timestamp keeps the identity that it
+// has in an agent's push with a fine clock.
 func (b *builder) assignImportOrigins(keyHash uint64) {
 	for _, run := range b.runs {
 		for index := range run.Entries {
+			if keyHash == 0 && !isTimestampShared(run.Entries, index) {
+				continue
+			}
 			entry := &run.Entries[index]
 			entry.Occurrence |= uint32(entry.Origin) << importLevelShift
 			entry.Origin = keyHash

@@ -16,9 +16,17 @@ func newImportRequest(entries ...inputEntry) *Request {
 func TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie(t *testing.T) {
 	first := inputEntry{testTime + 1, "started", pairs{model.DetectedLevelLabel: "info"}}
 	second := inputEntry{testTime + 1, "declined", pairs{model.DetectedLevelLabel: "error"}}
-	alone, tied := mustDecode(t, newImportRequest(second))[0], mustDecode(t, newImportRequest(first, second))[1]
-	alone.Position = tied.Position
-	checkEqual(t, alone, tied)
+	leading, following := mustDecode(t, newImportRequest(second, first))[0], mustDecode(t, newImportRequest(first, second))[1]
+	leading.Position = following.Position
+	checkEqual(t, leading, following)
+}
+
+func TestImportedEntryWithADistinctFineTimestampHasTheIdentityOfAnAgentsEntry(t *testing.T) {
+	entries := []inputEntry{
+		{testTime + 1, "started", pairs{model.DetectedLevelLabel: "info"}},
+		{testTime + 2, "declined", pairs{model.DetectedLevelLabel: "error"}},
+	}
+	checkEqual(t, mustDecode(t, newProtobufRequest(newAppStream(entries...))), mustDecode(t, newImportRequest(entries...)))
 }
 
 func TestImportKeepsValidStoredIdentitiesAndRefusesOthers(t *testing.T) {

@@ -70,7 +70,8 @@ func (f *copyFinder) assignStoredIdentities(ctx context.Context, entries []impor
 	case status.GetCode(err) == status.PermissionDenied:
 		f.isReadDenied = true
 		return nil
-	case client.IsRetryable(err) || ctx.Err() != nil:
+	case client.IsRetryable(err) && status.GetCode(err) != status.Internal || ctx.Err() != nil:
+		// status.Internal can be permanent, as after the loss of an object.
 		return fmt.Errorf("query for the lines that the tenant already has: %w", err)
 	case f.acceptsDifferences:
 		return nil

@@ -59,6 +59,8 @@ func TestImportPushesNothingAfterAFailedQueryForStoredLines(t *testing.T) {
 		{http.StatusServiceUnavailable, true, "no row from 2 on was pushed"},
 		{http.StatusBadRequest, false, "--no-verify imports without that query"},
 		{http.StatusBadRequest, true, ""},
+		{http.StatusInternalServerError, false, "--no-verify imports without that query"},
+		{http.StatusInternalServerError, true, ""},
 		{http.StatusForbidden, false, ""},
 	} {
 		pushed, err := importBesideCopies(t, c.skipsVerification, func(writer http.ResponseWriter, _ *http.Request) {

@@ -6,7 +6,7 @@ A fourth tester found the omission by reading.
 | Input | Cause | Now |
 | --- | --- | --- |
 | A repeated import of whole milliseconds of a fine clock, after a 503. With `--no-verify` and one lost disk, 1 of 100 lines remained, and the exit status was 0 | The import omitted what a query showed, which includes a failed push on one replica | Resent |
-| Lines with one fine timestamp and different levels, exported with and without a filter | All took the origin of the first one | The level is only in the occurrence |
+| Lines with one fine timestamp and different levels, exported with and without a filter | All took the origin of the first one | In a tie, the level is only in the occurrence |
 | The same with over 960 KiB at one timestamp | The key has the index of the part | Resent |
 | Fine timestamps that were pushed with an `Idempotency-Key` | Their origin is a hash of that push, which no export has | Resent |
 | `--no-verify` over a million lines that an agent has sent | The budget of the query grew only with verified lines | It grows with the input |
@@ -21,9 +21,8 @@ only after the server truncates their metadata collided: 473 of 1,200 were store
 
 **Cost.** One more query for each batch of an export of version 2, whose failure stops the import. A parameter of log queries, and a reserved metadata name of `/import/push`.
 An import into a tenant with too many other lines needs `--no-verify`; it said "not verified" before. So does one that repeats a timestamp of which an earlier line was rejected or truncated, unless `--from-row` skips it.
-An agent's line with an explicit level that arrives after its import is stored twice.
 
-**Left.** Without the scope `read`, the third, fourth, sixth and seventh inputs behave as before. By reading, so does the third for a coarse timestamp that had expired before a longer retention, since that hides the source in its origin.
+**Left.** Without the scope `read`, the third, fourth, sixth and seventh inputs behave as before, and a line with an explicit level [repeats](import-repeated-agent-lines-with-a-level.md) if a filter has left it alone at its timestamp. By reading, so does the third for a coarse timestamp that had expired before a longer retention, since that hides the source in its origin.
 
 **Tests.** `TestImportResendsTheLinesThatAQueryShows`, `TestImportStoresNoLineAgainThatHasAnotherIdentity`, `TestImportFailsBeforeItReordersOrRepeatsLines`,
 `TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie`, `TestSearchForStoredLinesReadsMoreLinesForALargerInput` and `TestExemptionFromAnExpiryKeepsAStoredIdentity`.
