@@ -225,3 +225,24 @@ func TestStalledPutDoesNotDelayLaterSaves(t *testing.T) {
 		require.Equal(t, []string{"first", "second"}, readActions(t, log, ""))
 	})
 }
+
+func TestFailedAttemptDoesNotCancelASlowPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, objects, _ := newTestLog()
+		startTime := time.Now()
+		objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, apply func() error) error {
+			if time.Now().After(startTime) {
+				return bucket.ErrRejected
+			}
+			time.Sleep(2 * time.Second)
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return apply()
+		})
+		written := newBatches([]Entry{{Time: startTime, Action: "first"}}, batch{})[0]
+		require.NoError(t, written.writeEntries(t.Context(), objects))
+		objects.SetHook(nil)
+		require.Equal(t, []string{"first"}, readActions(t, log, ""))
+	})
+}

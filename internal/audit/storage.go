@@ -59,7 +59,8 @@ func (b *batch) canAddEntry(added Entry) bool {
 // firstHedgeDelay is the time after which writeEntries starts a second attempt. It doubles for each further one.
 const firstHedgeDelay = 500 * time.Millisecond
 
-// writeEntries returns the result of the first attempt that ends. It cancels none before, since the bucket may only be slow.
+// writeEntries returns once an attempt has succeeded or found damage, or all have failed. It cancels none before, since the bucket may
+// only be slow.
 func (b *batch) writeEntries(ctx context.Context, store bucket.Bucket) error {
 	type result struct {
 		written batch
@@ -68,21 +69,25 @@ func (b *batch) writeEntries(ctx context.Context, store bucket.Bucket) error {
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result)
-	for delay := firstHedgeDelay; ; delay *= 2 {
-		go func(written batch) {
-			err := written.runWriteAttempt(attemptContext, store)
-			select {
-			case results <- result{written, err}:
-			case <-attemptContext.Done():
-			}
-		}(*b)
+	startAttempt := time.After(0)
+	for delay, runningCount := firstHedgeDelay, 0; ; {
 		select {
-		case first := <-results:
-			*b = first.written
-			return first.err
+		case <-startAttempt:
+			startAttempt, delay, runningCount = time.After(delay), 2*delay, runningCount+1
+			go func(written batch) {
+				err := written.runWriteAttempt(attemptContext, store)
+				select {
+				case results <- result{written, err}:
+				case <-attemptContext.Done():
+				}
+			}(*b)
+		case ended := <-results:
+			if runningCount--; ended.err == nil || document.IsDamage(ended.err) || runningCount == 0 {
+				*b = ended.written
+				return ended.err
+			}
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(delay):
 		}
 	}
 }

@@ -10,7 +10,7 @@ SIGTERM ended the node with status 0, and the audit log lacked all of them.
 **Cost.** A PUT that is only slow, and is unfinished after those 1.5 s, is canceled too.
 
 **In a running node,** the stalled PUT also delayed later saves for up to 11 s. A save now starts a second attempt after 0.5 s, and further ones after doubling delays.
-The first attempt that ends decides. None is canceled before, which would bring back the earlier bug on a slow bucket. The PUTs are conditional, so no entry is stored twice.
+The first attempt that succeeds decides. None is canceled before, which would bring back the earlier bug on a slow bucket. The PUTs are conditional, so no entry is stored twice.
 On a bucket that takes over 0.5 s for a PUT, each save costs further requests.
 
 **Tests.** `TestStopSavesTheEntriesBehindAStalledPut`, `TestStalledPutDoesNotDelayLaterSaves`. The first now stalls all PUTs for 5 s, since a second attempt passes one stalled PUT.
