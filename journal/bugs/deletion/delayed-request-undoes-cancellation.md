@@ -52,3 +52,6 @@ The time of the arrival is still used: no equal request precedes a delayed cance
 
 **Tests.** `TestDelayedDeleteRequestDoesNotUndoACancellation`, `TestRepetitionOfARecentCancellationNeedsAVersionFromItsClient`,
 `TestCancellationsOfOneTenantEvictNoGuardOfAnother`.
+
+**Documents.** An independent tester (a model) showed two delays that the manual said were refused: a cancellation that a node of the previous release has taken, and a cancellation that
+waits in a gateway until after a repetition. The latter has the bytes of a new cancellation of that ID, which must succeed. The manual now names both.
