@@ -95,7 +95,7 @@ func TestRootFormats(t *testing.T) {
 	}}
 	removals := RemovalRecord{
 		PurgedRange: model.TimeRange{Min: 1, Max: 2}, PurgeTime: 3, UnknownExpiryRange: model.TimeRange{Min: 4, Max: 5},
-		Deletions: model.Deletions{{Query: "{}", TimeRange: model.TimeRange{Min: 6, Max: 7}}}, OmissionCount: 8,
+		Deletions: model.Deletions{{Query: "{}", TimeRange: model.TimeRange{Min: 6, Max: 7}}}, OmissionCount: 8, AbandonedBytes: 9,
 	}
 	for name, removals := range map[string]*RemovalRecord{"v4.root": nil, "v5.root": &removals} {
 		expected.Removals = removals

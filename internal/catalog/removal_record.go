@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ type RemovalRecord struct {
 	Deletions model.Deletions
 	// OmissionCount is the number of commits whose Credit was a positive upper bound.
 	OmissionCount uint64
+	// AbandonedBytes is the size of the entries of all commits with Change.IsDataLoss.
+	AbandonedBytes int64
 }
 
 // HasRemovalRecord reports whether the root has format 5. Otherwise GetRemovalRecord assumes the worst, and counts no omission.
@@ -85,9 +88,37 @@ func (r *RemovalRecord) addDeletion(deletion model.Deletion, removedRange model.
 		return isJoined
 	})
 	if r.Deletions = append(r.Deletions, added); len(r.Deletions) > maxRecordedDeletions {
-		r.Deletions[1] = model.Deletion{Query: model.AllStreamsQuery, TimeRange: r.Deletions[:2].GetTimeRange()}
-		r.Deletions = r.Deletions[1:]
+		r.Deletions = joinNearestDeletions(r.Deletions)
 	}
+}
+
+// joinNearestDeletions replaces two elements of deletions, which it modifies, by one that selects all entries of both. It prefers a
+// pair with one Query, and then the least gap between the time ranges.
+func joinNearestDeletions(deletions model.Deletions) model.Deletions {
+	slices.SortStableFunc(deletions, func(x, y model.Deletion) int {
+		return cmp.Or(cmp.Compare(x.Query, y.Query), cmp.Compare(x.TimeRange.Min, y.TimeRange.Min))
+	})
+	bestIndex, bestGap, hasSameQuery := 0, math.Inf(1), false
+	for index := range len(deletions) - 1 {
+		first, second := &deletions[index], &deletions[index+1]
+		overlap, isSameQuery := first.TimeRange.Intersect(second.TimeRange), first.Query == second.Query
+		// The difference of two timestamps can overflow an int64.
+		gap := max(0, float64(overlap.Min)-float64(overlap.Max))
+		if isSameQuery && !hasSameQuery || isSameQuery == hasSameQuery && gap < bestGap {
+			bestIndex, bestGap, hasSameQuery = index, gap, isSameQuery
+		}
+	}
+	pair := deletions[bestIndex : bestIndex+2]
+	joined := model.Deletion{Query: model.AllStreamsQuery, TimeRange: pair.GetTimeRange()}
+	if hasSameQuery {
+		joined.Query = pair[0].Query
+	}
+	for _, selector := range pair[0].ExemptSelectors {
+		if slices.Contains(pair[1].ExemptSelectors, selector) {
+			joined.ExemptSelectors = append(joined.ExemptSelectors, selector)
+		}
+	}
+	return slices.Replace(deletions, bestIndex, bestIndex+2, joined)
 }
 
 // addLostObjects adds the timestamps of objects, whose entries are unknown.
@@ -112,6 +143,7 @@ func (r *RemovalRecord) addChange(change Change, now time.Time) {
 	}
 	if change.IsDataLoss {
 		r.addLostObjects(change.Remove)
+		r.AbandonedBytes += SumRawBytes(change.Remove)
 	}
 }
 

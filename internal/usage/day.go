@@ -60,7 +60,7 @@ type account struct {
 }
 
 func (a *account) requiresDayFormat2() bool {
-	return a.Latest.Retained.Day != 0 || a.Latest.OmissionCount != 0 || a.HasOmission || a.Dropped != droppedBytes{}
+	return a.Latest.Retained.Day != 0 || a.Latest.OmissionCount != 0 || a.Latest.AbandonedBytes != 0 || a.HasOmission || a.Dropped != droppedBytes{}
 }
 
 func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a.StartBytes) }
@@ -76,6 +76,8 @@ func (s *Service) applyMeasurement(a *account, measurement Measurement) {
 		newBytes := a.Dropped.applyRebuild(a.Latest, measurement, isRecentIntact)
 		// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
 		a.StartBytes, hasOmission = measurement.TotalBytes+measurement.UndecidedBytes-a.getIngestedBytes()-newBytes, true
+	} else if measurement.AbandonedBytes > a.Latest.AbandonedBytes {
+		a.Dropped.addAbandonedBytes(measurement, measurement.AbandonedBytes-a.Latest.AbandonedBytes)
 	}
 	a.Latest, a.IsStale = measurement, measurement.UndecidedBytes > 0
 	if s.config.allowsDayFormat2() {

@@ -35,8 +35,9 @@ type Measurement struct {
 	Recent RecentBytes `cbor:"5,keyasint,omitempty"`
 	// Retained is like Recent, but starts after all that retentions and deletions select. It is zero unless that is earlier.
 	Retained RecentBytes `cbor:"6,keyasint,omitzero" since:"2"`
-	// OmissionCount is that of catalog.RemovalRecord.
-	OmissionCount uint64 `cbor:"7,keyasint,omitempty" since:"2"`
+	// OmissionCount and AbandonedBytes are those of catalog.RemovalRecord.
+	OmissionCount  uint64 `cbor:"7,keyasint,omitempty" since:"2"`
+	AbandonedBytes int64  `cbor:"8,keyasint,omitempty" since:"2"`
 }
 
 // addStoredBytes adds to Recent and Retained.
@@ -114,8 +115,10 @@ func (m meter) measureTenant(ctx context.Context, includesPacks bool) (measureme
 // measureManifest subtracts from the manifest's counter the duplicates that no merge has removed yet. Checked objects share
 // no entry, so each duplicate is in an unchecked one. It adds the packs among level0, which was listed before manifest was read.
 func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, level0 []quorum.ListedObject) (Measurement, error) {
-	counter := manifest.GetIngestionCounter()
-	measurement := Measurement{TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion, OmissionCount: manifest.GetRemovalRecord().OmissionCount}
+	counter, record := manifest.GetIngestionCounter(), manifest.GetRemovalRecord()
+	measurement := Measurement{
+		TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion, OmissionCount: record.OmissionCount, AbandonedBytes: record.AbandonedBytes,
+	}
 	measurement.Recent.Day = merge.GetDay(m.Now().UnixNano())
 	if day := m.getFirstIntactDay(m.tenant) + 1; day < measurement.Recent.Day && m.allowsDayFormat2() {
 		measurement.Retained.Day = day

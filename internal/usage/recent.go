@@ -59,10 +59,10 @@ func (r *RecentBytes) computeGrowth(previous RecentBytes) int64 {
 // unknownBytes exceeds the size of any tenant, and overflows no sum.
 const unknownBytes = 1 << 60
 
-// droppedBytes bounds the counted entries that rebuilds have dropped because their objects were missing. A later rebuild lists them
-// again if the objects have returned.
+// droppedBytes bounds the counted entries that rebuilds or operators have dropped because their objects were missing. A later rebuild
+// lists them again if the objects have returned, or if a client has resent the entries.
 type droppedBytes struct {
-	// Day is not before that of the latest rebuild.
+	// Day is not before that of the latest rebuild or abandoned object.
 	Day int64 `cbor:"1,keyasint,omitempty"`
 	// RecentBytes and RetainedBytes are the parts of a later growth of Measurement.Recent and Measurement.Retained that must not count.
 	RecentBytes   int64 `cbor:"2,keyasint,omitempty"`
@@ -71,19 +71,31 @@ type droppedBytes struct {
 	RetainedDay int64 `cbor:"4,keyasint,omitempty"`
 }
 
-// applyRebuild returns a lower bound of the bytes that were ingested between previous and current, which have different counters. A
-// rebuild lists removed entries again, so current.Recent is usable only with isRecentIntact.
-func (d *droppedBytes) applyRebuild(previous, current Measurement, isRecentIntact bool) (newBytes int64) {
-	// A dropped entry is at most model.FutureTimestampBound, one day, ahead of its rebuild. A RecentBytes starts a day before its Day.
+// clearPastBounds resets the bounds whose entries precede the days that current covers.
+func (d *droppedBytes) clearPastBounds(current Measurement) {
+	// A dropped entry is at most model.FutureTimestampBound, one day, ahead of d.Day. A RecentBytes starts a day before its Day.
 	const maxDayDistance = 2
 	if current.Recent.Day > d.Day+maxDayDistance {
 		d.RecentBytes = 0
 	}
-	// An earlier start, as after a longer retention, adds entries that previous or an earlier rebuild has not measured.
-	isRetainedComparable := previous.Retained.Day != 0 && previous.Retained.Day <= current.Retained.Day
 	if current.Retained.Day > d.Day+maxDayDistance {
 		d.RetainedBytes = 0
-	} else if current.Retained.Day < d.RetainedDay {
+	}
+}
+
+// addAbandonedBytes adds the rawBytes that were abandoned since the measurement before current, which has the same counter.
+func (d *droppedBytes) addAbandonedBytes(current Measurement, rawBytes int64) {
+	d.clearPastBounds(current)
+	d.Day, d.RecentBytes, d.RetainedBytes = current.Recent.Day, d.RecentBytes+rawBytes, d.RetainedBytes+rawBytes
+}
+
+// applyRebuild returns a lower bound of the bytes that were ingested between previous and current, which have different counters. A
+// rebuild lists removed entries again, so current.Recent is usable only with isRecentIntact.
+func (d *droppedBytes) applyRebuild(previous, current Measurement, isRecentIntact bool) (newBytes int64) {
+	d.clearPastBounds(current)
+	// An earlier start, as after a longer retention, adds entries that previous or an earlier rebuild has not measured.
+	isRetainedComparable := previous.Retained.Day != 0 && previous.Retained.Day <= current.Retained.Day
+	if current.Retained.Day < d.RetainedDay {
 		d.RetainedBytes = unknownBytes
 	}
 	d.RecentBytes = min(d.RecentBytes, d.RetainedBytes)

@@ -285,3 +285,31 @@ func TestRowsAreStaleAfterAnExpiryUntilTheManifestsCountOmissions(t *testing.T) 
 	}
 	requireEqual(t, "[2027-01-02 2027-01-03]", fmt.Sprint(staleDays))
 }
+
+func TestAbandonedObjectThatReturnsBeforeARebuildCountsOnce(t *testing.T) {
+	for _, ageInDays := range []int{0, 5} {
+		c := newFakeCluster(t)
+		c.activateRetainedBytes()
+		c.store = catalog.NewStore(catalog.Config{Bucket: c.store.Bucket(), IsFeatureActive: func(version.Feature) bool { return true }})
+		takeSample := func() {
+			c.measurement = new(c.measureManifest(nil))
+			requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
+		}
+		start := c.now.AddDate(0, 0, -ageInDays).UnixNano()
+		c.publishLines(start, start+25)
+		takeSample()
+		transaction, err := c.store.Begin(t.Context(), "acme")
+		requireEqual(t, nil, err)
+		objects, err := transaction.ListObjects(t.Context(), model.AllTime)
+		requireEqual(t, nil, err)
+		_, err = transaction.Commit(t.Context(), catalog.Change{Remove: objects, IsDataLoss: true})
+		requireEqual(t, nil, err)
+		requireEqual(t, nil, c.store.Bucket().Delete(t.Context(), objects[0].Key()))
+		takeSample()
+		takeSample()
+		c.publishLines(start, start+32)
+		requireEqual(t, nil, c.store.RebuildManifest(t.Context(), "acme", nil))
+		takeSample()
+		requireEqual(t, int64(32*lineBytes), c.sumIngestedBytes())
+	}
+}

@@ -193,10 +193,10 @@ func TestFormatsMatchTheirGoldenFiles(t *testing.T) {
 	goldentest.RequireMessage[BatchResult](t, "batch_result.cbor")
 	requireGoldenDocument(t, "v1.counters", countersCodec, countersByTenant{"acme": {1, 2}})
 	requireGoldenDocument(t, "v1.day", newDayDocument(nil, "").Codec, dayRecord{IsFinal: true, Accounts: []account{
-		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}, RecentBytes{}, 0}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
+		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}, RecentBytes{}, 0, 0}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
 	}})
 	requireGoldenDocument(t, "v2.day", newDayDocument(nil, "").Codec, dayRecord{HasOmissionCounts: true, Accounts: []account{
-		{Tenant: "acme", Latest: Measurement{Retained: RecentBytes{1, 2, 3}, OmissionCount: 4}, HasOmission: true, Dropped: droppedBytes{5, 6, 7, 8}},
+		{Tenant: "acme", Latest: Measurement{Retained: RecentBytes{1, 2, 3}, OmissionCount: 4, AbandonedBytes: 9}, HasOmission: true, Dropped: droppedBytes{5, 6, 7, 8}},
 	}})
 }
 

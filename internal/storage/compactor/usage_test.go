@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/status"
@@ -472,5 +473,24 @@ func TestPermanentlyRejectedReadBlocksNoPublication(t *testing.T) {
 		requireNoError(t, f.flusher.Publish(t.Context(), flushed))
 		f.bucket.SetHook(nil)
 		f.requireOmissionCount(1)
+	})
+}
+
+func TestLinesThatAreDeletedBeforeTheFirstCommitAfterTheFinalizationCount(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.versions = version.NewGate(version.Supported)
+		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		removals["line filter"](f)
+		f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
+		time.Sleep(time.Hour)
+		f.deletions = append(f.deletions, model.Deletion{Query: `{pod="api"} |= "new"`, TimeRange: model.AllTime, Created: time.Now().UnixMicro()})
+		f.publishRecords(f.newLines("new", 10, time.Minute))
+		f.requireOmissionCount(1)
+		knownbug.Expect(t, "An idle tenant's deleted lines are omitted from the usage after an upgrade", func() error {
+			if actual := f.measureUsage().TotalBytes; actual < f.sentBytes {
+				return fmt.Errorf("%d bytes are counted, expected %d", actual, f.sentBytes)
+			}
+			return nil
+		})
 	})
 }

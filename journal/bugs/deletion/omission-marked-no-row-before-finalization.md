@@ -10,6 +10,7 @@ line, an irrevocable deletion or a rebuild. A day's document records when the ma
 **Cost.** Such rows are `stale` also if nothing was omitted, and a sample reads each manifest once more in that period.
 
 **Remains.** `admin abandon-object` in that period marks no row. Its commit leaves the same root of format 4 as a merge that drops duplicates,
-so no sample can tell them apart. A sample by a node of `b4d8a7ee` sets no mark.
+so no sample can tell them apart. A sample by a node of `b4d8a7ee` sets no mark, and removes those of the open day, as an independent tester (a model) showed after a rollback.
+That release computes the only mark of format 1 anew in each sample, so no later one can keep it.
 
 **Test.** `TestRowsAreStaleAfterAnExpiryUntilTheManifestsCountOmissions`.
