@@ -8,4 +8,4 @@ way, and accepting too much loses nothing. Expected failure: `TestSidesOfASplitN
 
 **K48: an overloaded node refuses a burst before 10x.** An acknowledgement needs two synced copies, so a cluster cannot acknowledge
 more than its CPUs and disks take, and its memory is bounded. The remaining choice is whom to refuse, and that is the bursting
-tenant. Expected failure: `TestBurstWithinTenTimesIsAcceptedByAnOverloadedNode`.
+tenant. `TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds` checks [what must hold even then](overload-by-a-burst.md).

@@ -2,7 +2,7 @@
 
 When a burst exceeded the capacity, its tenant's searches collapsed, cheap ones got 429 with the expensive ones, and recovery took a minute.
 All figures are from single runs of `--scenario overload-1.5x` on three nodes, with a burst of 60 s to about twice the sustainable rate, on a
-shared machine. Eight searches a second were offered. **No version meets that scenario's goodput.**
+shared machine. Eight searches a second were offered. The [last section](#turned-on) has the present state.
 
 | Nodes of half a core, side by side | Searches/s in each 30 s | Lines/s | Others' push p99 | Searches recover |
 | --- | --- | --- | --- | --- |
@@ -106,7 +106,7 @@ ringlog-bench --scenario overload-3x --scale 0.5 --rate 36000 --incident-rate 0.
 In no run was another tenant refused, and its slowest probe took 2.6 s. The second also had a change of preemption that was dropped. Other work probably used the CPUs during the fourth. The demoted tasks there kept
 their memory at 1% of a core, so that short ones waited for it.
 
-**The switch stays off, so the backlog is unbounded.** With it, the overload met every requirement, but `kill` and `pause` refused pushes. They ran with
+**The switch stayed off.** With it, the overload met every requirement, but `kill` and `pause` refused pushes. They ran with
 `--scale 0.5` for 90 s, with the fault at 40 s. Searches then fill the nodes even before the fault, and collapse after it. Neither was run without the switch.
 
 | Version | Refusals in `kill` | In `pause` |
@@ -117,6 +117,35 @@ their memory at 1% of a core, so that short ones waited for it.
 A node refuses scans only by its own backlog, so a retry probably reaches one that does not. The next attempt should keep that state at the owner of
 the tenant's windows. `overload-1.5x`, `long-burst`, `slow-cpu` and `slow-bucket` were not run.
 
-`TestBurstWithinTenTimesIsAcceptedByAnOverloadedNode` fills the burst window for good, and expects a push to be accepted. No design with bounded memory can
-pass it. A replacement should offer three times the capacity for a minute, and require that no tenant within its baseline is refused, that every probe takes
-under 5 s, that refusals take under 1 s, that the backlog stops growing, and that all targets are met 30 s later.
+## Turned on
+
+Those runs of `kill` and `pause` were overloads before their faults. With the switch on and no other change, neither refused anything at a size that the cluster
+sustains, nor did `slow-bucket`. The switch is deleted, and [the limit now follows the backlog](../bugs/ingestion/overload-accepted-more-than-it-published.md).
+
+These are single, shortened runs of 75036f5d on 8 CPUs of a machine with a load average of 60 to 140, with the data in memory. Every answer was right, and no tenant
+within its baseline was refused. Backlogs are the most stored bytes of records on one node, in samples 10 s apart.
+
+| Scenario and flags | Refused pushes; p99 | Slowest probe: burst, others | Backlog | Scans of the burst |
+| --- | --- | --- | --- | --- |
+| `overload-1.5x --scale 0.5 --incident-rate 0.5`, a burst of 60 s | Half of the burst; 160 ms | 2.3 s, 0.9 s | 231 MiB | 11% got 429, 9 s at most; under 1 s from 10 s after the burst |
+| `overload-3x --scale 0.5 --rate 36000 --incident-rate 0.5`, 60 s | Half; 151 ms | 2.5 s, 0.7 s | 265 MiB | 8% got 429, 7 s at most; the same |
+| `long-burst --rate 30000 --incident-rate 2`, 130 s | 0 | 0.7 s, 0.4 s | 141 MiB | 429 from 120 s, beside a publication; under 1 s from 10 s after |
+| `slow-cpu --rate 34000`, 60 s | 0 | 0.3 s, 0.3 s | | 0.6 s at most |
+| `kill`, 60 s | 0 | 0.2 s, 0.2 s | | None refused |
+| `pause`, 65 s | 0 | 0.1 s; 5.1 s through the paused node | | None refused |
+| `slow-bucket`, 60 s | 0 | 0.1 s, 0.2 s | | None refused |
+
+Without the limit, `overload-1.5x` on whole cores failed 47 of the burst's 87 probes, and its backlog grew to 929 MiB. Both overloads still miss the bench's stricter
+targets for other tenants: their pushes took 253 and 273 ms at p99, and their searches 1.1 and 0.7 s. The lines of `overload-1.5x` fell to 83% of their peak.
+
+Runs of drafts that went worse:
+
+- **`kill --rate 36000`** leaves the nodes at 90% of their cores. Without the limit, searches rose to 1.7 s at the end, and nothing was refused. In a draft's run, the backlog
+  diverged 20 s after the kill, and 3,004 pushes got 429. At 33,000 the next draft refused nothing, and neither did the switch alone at 38,000. The final code was not run at that size.
+- **`long-burst`** as above, but on the shared disk, gave other tenants 503s for 25 s, mostly after the burst. The machine then had a high I/O pressure, which is the probable
+  cause. It was not verified.
+- **A flood of searches:** `long-burst --scale 0.5 --incident-rate 2.5`, whose clients repeat each refused search every second. Listings filled the window of cheap queries, and
+  probes got over 200 429s. A window for 16 to 128 MiB did not help, since the cost is known only after the listing. The window by range left one 429, but 6 probes of about 70 still failed.
+
+The limit is not in the tenant's shared state. Each node compares the cluster-wide rate with its own limit, so one with a higher bound admits more, until its own
+backlog reaches that. One backlog reached 1.5 times its bound, and 2.4 times in an earlier draft. A node that is only a distributor has no limit.

@@ -20,11 +20,15 @@
 `TestSmallTaskOvertakesTheOlderLargeOnesOfItsTenant`, `TestScansWithSlowListingsAreRefusedInsteadOfCheapQueries` and `TestCostOfASectionFollowsTheQueriedPartOfItsTimeRange`.
 [The decision](../../decisions/overload-by-a-burst.md) has the measurements.
 
-**Open.** 21 of 100 probes still failed, because the backlog is unbounded, and scans that wait for their listings fill the window of cheap queries.
+21 of 100 probes still failed, until [the backlog was bounded](../ingestion/overload-accepted-more-than-it-published.md).
 
-**Cost.** A scan can be refused after its listing, however long that took. Beside a flood of its tenant's short searches, a long one gets half
-of the turns. A section with a few late lines spans more time than most of its lines, so a scan of it can count as cheap.
+**Cost.** A scan can be refused after its listing, however long that took. Beside a flood of its tenant's short searches, a long one gets two thirds
+of the time. A section with a few late lines spans more time than most of its lines, so a scan of it can count as cheap.
 
 **A regression.** That share was an eighth at first. An independent tester (a model) showed that four loops of short searches then delayed their tenant's search of 0.2 s to 6 to 16 s, beside 24
 busy tenants, against 2.1 to 3.3 s before. With half, one run had 4.7 to 6.6 s, and 3.4 s without the short searches. The tester's script, whose limit is 5 s, still fails.
-The overload was not measured again with this share.
+
+Turns were the wrong unit: each listing of 0.1 ms waited for a slice of 1 ms, while a long search's time depended on the size of the short ones' steps. The oldest long search now gets
+two thirds of the tenant's time. `TestShortSearchesLeaveALongerOneTwoThirdsOfTheirTenantsTime` went from 1.29 s to 0.80 s, and `TestBriefStepsDoNotEachWaitForATimeSliceOfACostlySearch` failed before.
+The script's limit depends on placement and on the machine. In one run, the binary from before the regression failed it too: 5.6 to 6.5 s, and 5.4 s without the short searches.
+A draft with three quarters took 5.3 to 9.0 s, and 4.8 s without them. So no run on real processes shows a gain.

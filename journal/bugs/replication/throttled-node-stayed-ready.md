@@ -15,6 +15,6 @@ under a fifth of a core, it became unready in two of three runs, and in three of
 
 **Still open: a node with half of its CPU time.** No fix was built. A higher threshold than a fifth of a core is met by any saturated node of a shared
 machine, and a long queue is caused by work, which a load balancer would move to the next node. A safe rule must compare the speeds of the nodes, which
-their load reports lack.
+their load reports lack. In a later run of `slow-cpu --rate 34000`, with the nodes about half busy, nothing was refused, and searches took at most 0.6 s.
 
 **Test.** `TestThrottledProcessWithUrgentWorkIsSaturatedAndSlow`. `TestNodeAtHalfSpeedWithLongQueuesIsAnOutlier` is expected to fail.
