@@ -20,7 +20,8 @@ record or a notice until a manifest has it, so an object without a notice has on
 - A replica that resumes an upload of records that are all published adds the object to the ledger at once, and nothing to a manifest. It would have dropped those
   records if it had learned of their publication earlier.
 
-Those adoptions and rebuilds now flush the cluster first, which can delay them by a minute.
+On real processes, a proxy held a replica's PUT while the replica was paused and its line expired. The line returned before this fix and not after it, both when the replica
+resumed and when it was killed (one run each). Those adoptions and rebuilds now flush the cluster first, which can delay them by a minute.
 
 **Remains.** A copy returns if it is in a manifest before the change, and no compaction has removed it again. A backup, a delete request and the daily usage sample publish every
 stored object, and a resumed upload is published whole if one of its records is not published. A copy also returns if it is not older than every stored line, if the tenant has
