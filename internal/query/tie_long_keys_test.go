@@ -1,13 +1,18 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
+	"ringlog/internal/bucket"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/query/wire"
 	"ringlog/internal/slowtest"
 )
 
@@ -125,6 +130,9 @@ func TestPagesOfAlternatingStreamsWithLongKeysFitInMemory(t *testing.T) {
 }
 
 func TestTiesAreMergedFromBlocksWhoseOtherKeysExceedTheMemory(t *testing.T) {
+	if memorytest.RerunInOwnProcess(t) {
+		return
+	}
 	const objectCount, skip = 20, 5
 	c := newSmallCluster(t)
 	// Each stream has a line in each object, in a block with 8 long keys. Each line also has a later copy in another object.
@@ -141,5 +149,22 @@ func TestTiesAreMergedFromBlocksWhoseOtherKeysExceedTheMemory(t *testing.T) {
 		if err := c.querySkippedTie(direction, skip, expectedNumber); err != nil {
 			t.Errorf("direction %v: %v", direction, err)
 		}
+	}
+
+	// The merge reads each block when it opens it, so the last read sees the keys of all other open blocks. They have 15 MiB.
+	request := c.newSkippedTieRequest(skip)
+	var mutex sync.Mutex
+	initialBytes, peakBytes := memorytest.MeasureLiveBytes(t), int64(0)
+	c.store.SetHook(func(_ context.Context, _ bucket.Operation, _ string, run func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		peakBytes = max(peakBytes, memorytest.MeasureLiveBytes(t))
+		return run()
+	})
+	mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), request))
+	mutex.Lock()
+	defer mutex.Unlock()
+	if maxBytes := 2 * wire.GetMaxResultBytes(c.queriers[0].config.Memory); peakBytes == 0 || peakBytes-initialBytes > maxBytes {
+		t.Errorf("the live heap grew from %d to %d bytes during the reads, expected a growth of at most %d", initialBytes, peakBytes, maxBytes)
 	}
 }
