@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 )
 
@@ -43,18 +44,41 @@ func TestEqualRequestsOfRsyslogAreNewEventsOnlyAfterTheirAcknowledgement(t *test
 			transport := &http.Transport{MaxConnsPerHost: 1}
 			defer transport.CloseIdleConnections()
 			for message := range strings.FieldsSeq(messages) {
-				body := fmt.Sprintf("{\"index\":{}}\n{\"timegenerated\":%d,\"message\":%q}\n", baseTime.UnixMicro()+1, message)
-				request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.Nodes[0].HTTPURL+"/_bulk", strings.NewReader(body))
-				requireNoError(t, err)
-				request.Header = http.Header{"X-Scope-Orgid": {tenant}, "User-Agent": nil, "Accept": {"*/*"}, "Content-Type": {"application/json; charset=utf-8"}}
-				request.Header.Set(test.headerName, "127.0.0.1")
-				response, err := transport.RoundTrip(request)
-				requireNoError(t, err)
-				_, err = io.Copy(io.Discard, response.Body)
-				requireNoError(t, errors.Join(err, response.Body.Close()))
-				requireEqual(t, http.StatusOK, response.StatusCode)
+				sendRsyslogRequest(t, transport, cluster.Nodes[0].HTTPURL, tenant, test.headerName, message)
 			}
 		}
 		requireEqual(t, test.expectedCount, len(cluster.getClient(t, 0, tenant).queryLines(`{service_name=~".+"}`)))
 	}
+}
+
+func TestEqualMessagesInDifferentRequestsOfRsyslogAreBothStored(t *testing.T) {
+	t.Parallel()
+	cluster, transport := startCluster(t, localcluster.Config{NodeCount: 3}), &http.Transport{MaxConnsPerHost: 1}
+	defer transport.CloseIdleConnections()
+	sendRsyslogRequest(t, transport, cluster.Nodes[0].HTTPURL, "acme", "X-Other", "a", "equal")
+	sendRsyslogRequest(t, transport, cluster.Nodes[0].HTTPURL, "acme", "X-Other", "equal", "latest")
+	knownbug.Expect(t, "rsyslog without IDs can lose an equal message between two batches", func() error {
+		if lines := cluster.getClient(t, 0, "acme").queryLines(`{service_name=~".+"}`); len(lines) != 4 {
+			return fmt.Errorf("the search returns %q, expected 4 lines", lines)
+		}
+		return nil
+	})
+}
+
+// sendRsyslogRequest sends messages without IDs, with rsyslog's headers and headerName. The timestamp of each is its length in
+// microseconds after baseTime.
+func sendRsyslogRequest(t *testing.T, transport *http.Transport, nodeURL, tenant, headerName string, messages ...string) {
+	var body strings.Builder
+	for _, message := range messages {
+		fmt.Fprintf(&body, "{\"index\":{}}\n{\"timegenerated\":%d,\"message\":%q}\n", baseTime.UnixMicro()+int64(len(message)), message)
+	}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, nodeURL+"/_bulk", strings.NewReader(body.String()))
+	requireNoError(t, err)
+	request.Header = http.Header{"X-Scope-Orgid": {tenant}, "User-Agent": nil, "Accept": {"*/*"}, "Content-Type": {"application/json; charset=utf-8"}}
+	request.Header.Set(headerName, "127.0.0.1")
+	response, err := transport.RoundTrip(request)
+	requireNoError(t, err)
+	_, err = io.Copy(io.Discard, response.Body)
+	requireNoError(t, errors.Join(err, response.Body.Close()))
+	requireEqual(t, http.StatusOK, response.StatusCode)
 }

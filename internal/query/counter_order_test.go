@@ -6,8 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/knownbug"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
+	"ringlog/internal/slowtest"
+	"ringlog/internal/status"
 	"ringlog/internal/version"
 )
 
@@ -57,4 +61,33 @@ func TestCounterRateOrdersEqualTimestampsByFirstArrival(t *testing.T) {
 // Workers of cluster version 1 send no entry order, so the samples are 99 | 0, 100 | 1.
 func TestCounterRateUsesThePartialsOfClusterVersion1UntilTheUpgradeIsFinalized(t *testing.T) {
 	newResetCounterCluster(t, 1).requireCounterRate("unflushed", 101*(2+1.0/3)/2/3)
+}
+
+// The samples and the memory are an eighth of 800,000 and of 256 MiB.
+func TestCounterRateTakesAsManySamplesAsInClusterVersion1(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const sampleCount, samplesPerPush = 100_000, 10_000
+	queryRate := func(active version.Cluster) error {
+		c := newTestCluster(t, 3, disableHedges, func(config *query.Config) {
+			config.Memory, config.Timeout = memorytest.NewManager(t, smallLimitBytes), 10*time.Minute
+			config.Versions = version.NewGate(version.Supported)
+			config.Versions.RaiseVersion(active)
+		})
+		for first := 0; first < sampleCount; first += samplesPerPush {
+			run := model.Run{Key: newKey("app", "web")}
+			for value := first; value < first+samplesPerPush; value++ {
+				run.Entries = append(run.Entries, model.Entry{Timestamp: testStart + 1 + int64(value), Line: fmt.Appendf(nil, "n=%d", value)})
+			}
+			c.pushRuns(0, run)
+		}
+		c.flushAll(0)
+		_, err := c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(`rate_counter({app="web"} | logfmt | unwrap n [1h])`))
+		if err != nil && status.GetCode(err) != status.InvalidArgument {
+			t.Fatalf("cluster version %d: the query returned %v, expected a result or status 400", active, err)
+		}
+		return err
+	}
+	mustSucceed(0, queryRate(1))
+	knownbug.Expect(t, "A counter rate over many samples gets 400", func() error { return queryRate(2) })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
@@ -204,4 +206,48 @@ func TestFlushDuringARatioRepeatsNoScanOfOlderObjects(t *testing.T) {
 			t.Errorf("with a flush after %d reads, the statistics have %d lines; expected %d", readCount, lineCount, expectedLineCount)
 		}
 	}
+}
+
+// checkObjectReadsBesideAFlush flushes the only record, which has timestamps from recordOffset on, before each of its reads in turn.
+// It returns an error if the query text then reads the published objects again.
+func checkObjectReadsBesideAFlush(t *testing.T, text string, recordOffset time.Duration, maxSeries int) error {
+	runQuery := func(readsBeforeFlush int) (objectReadCount int64, recordReadCount int) {
+		w := newMetricWorld(t, 1, nil, func(config *query.Config) { config.MaxSeries = maxSeries })
+		for _, offset := range []time.Duration{time.Minute, 2 * time.Minute} {
+			w.sendPush(w.generatePush(3, offset, time.Nanosecond), 0)
+			w.flushPartition(0, 0)
+			w.publishRun(0, roundLayout)
+		}
+		w.sendPush(w.generatePush(3, recordOffset, time.Nanosecond), 0)
+		var readCount atomic.Int64
+		w.store.SetHook(func(_ context.Context, _ bucket.Operation, key string, run func() error) error {
+			if strings.HasSuffix(key, ".data") {
+				readCount.Add(1)
+			}
+			return run()
+		})
+		w.runBeforeRead(readsBeforeFlush, func() { w.flushPartition(0, 0) })
+		w.checkQuery(t, text, logql.Steps{Start: testRange.Max, End: testRange.Max})
+		w.withLock(func() { recordReadCount = readsBeforeFlush - w.readsUntilHook })
+		return readCount.Load(), recordReadCount
+	}
+	undisturbedCount, recordReadCount := runQuery(math.MaxInt32)
+	for readsBeforeFlush := recordReadCount - 1; readsBeforeFlush >= 0; readsBeforeFlush-- {
+		// The tolerance is for the reads of a pass that exceeds maxSeries, which are canceled at any point.
+		if actualCount, _ := runQuery(readsBeforeFlush); actualCount > undisturbedCount*5/4 {
+			return fmt.Errorf("%s: %d reads of published objects with a flush, and %d without", text, actualCount, undisturbedCount)
+		}
+	}
+	return nil
+}
+
+func TestFlushRepeatsNoScanOfAQueryInPassesOrBesideBackdatedPushes(t *testing.T) {
+	const (
+		issueName = "A flush can restart a metric query"
+		values    = `last_over_time({env="prod"} | logfmt | unwrap n [%s]) by (pod, word)`
+	)
+	ratio, maximum := fmt.Sprintf(`sum(`+values+`) / sum(`+values+`)`, "1h", "2h"), fmt.Sprintf(`max(`+values+`)`, "1h")
+	mustSucceed(0, checkObjectReadsBesideAFlush(t, ratio, 30*time.Minute, 1000))
+	knownbug.Expect(t, issueName, func() error { return checkObjectReadsBesideAFlush(t, ratio, time.Second, 1000) })
+	knownbug.Expect(t, issueName, func() error { return checkObjectReadsBesideAFlush(t, maximum, 30*time.Minute, 2) })
 }

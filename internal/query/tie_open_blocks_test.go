@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/status"
@@ -36,6 +37,7 @@ func TestMergeOfTiesRefusesDecodedLinesBeyondItsMemory(t *testing.T) {
 			if err == nil || status.GetCode(err) != status.InvalidArgument {
 				t.Errorf("%+v: the query returned %v, expected status 400", test, err)
 			}
+			knownbug.Expect(t, "Paging through one stream and timestamp can get 400", func() error { return err })
 		} else if err != nil || len(result.Entries) != 1 || !strings.HasPrefix(result.Entries[0].Line, "0x") {
 			t.Errorf("%+v: the query returned the error %v, expected a line of the first object", test, err)
 		}
@@ -58,9 +60,11 @@ func TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush(t *testing.T) {
 	c := newSmallCluster(t)
 	c.pushTiedLargeLines(pushCount, 1)
 	request := c.newSkippedTieRequest(pushCount - 1)
-	if _, err := c.queriers[0].Logs.QueryLogs(t.Context(), request); err == nil || status.GetCode(err) != status.Unavailable {
+	_, err := c.queriers[0].Logs.QueryLogs(t.Context(), request)
+	if err == nil || status.GetCode(err) != status.Unavailable {
 		t.Errorf("before the flush, the query returned %v, expected status 503", err)
 	}
+	knownbug.Expect(t, "Paging through unflushed ties can get 503", func() error { return err })
 	c.flushPartition(0, 0)
 	if result, err := c.queriers[0].Logs.QueryLogs(t.Context(), request); err != nil || len(result.Entries) != 1 {
 		t.Errorf("after the flush, the query returned the error %v, expected one line", err)
