@@ -12,7 +12,7 @@ name. Settings commands checked only that marker, and `repair-ring` checked noth
 **Fix.** These commands check the marker, and refuse a URL of which only some endpoints are provably those of the bound bucket.
 A whole copy stays allowed.
 
-**Test.** `TestCommandsRefuseTheFormerURLAfterAMoveOfOneEndpoint`.
+**Test.** `TestCommandsRefuseAURLWithACopyOfOneEndpoint`.
 
 **Cost.** With several endpoints under names that the identity does not list, a command writes a probe as a node does, even `token list`.
 A change is refused if the listed endpoints answer for only some of them; see

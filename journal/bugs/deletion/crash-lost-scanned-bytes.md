@@ -17,3 +17,6 @@ No periodic save can close the gap: a crash between a response and the next save
 error is always in the tenant's favor.
 
 **Test.** `TestNextProcessSavesTheCountersOfACrashedOneOnce`, and `TestRefusedBytesSurviveACrashOfTheirNode` on real processes.
+
+**What a fix needs.** For the crash of a process alone, counters in a shared mapping of a file would survive without a system call. But a store to a page under writeback can wait for
+the disk, and one to a full or failed disk raises SIGBUS. That would put queries and refusals at risk for a second of counts, so it was not built.

@@ -18,3 +18,4 @@ missing or older page from it. The tester's script gives 10 lines in both cases.
 **Remains.** The repair derives the deletions as before if that object is lost too, if the page is lost before the owner has copied a change, and before `finalize-upgrade`.
 
 **Tests.** `TestRepairKeepsTheIdentityOfAnImport`, `TestRepairPrefersAPageToAnOlderCopyOfItsDeletions`, `TestOwnerReplacesACopyOfLaterSettings`.
+`TestRepairBeforeTheFinalizationKeepsTheIdentityOfAnImport` is expected to fail.

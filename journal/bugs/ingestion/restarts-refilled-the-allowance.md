@@ -16,6 +16,10 @@ refused the tenant. So a tenant within its limit is not affected.
 leaves them at that moment, it gets the allowance once more. Starting with an empty bucket would instead refuse the backlog that
 agents send after a restart.
 
+**What a fix needs.** A tenant that had used its allowance and one that was idle leave the same disks and bucket, so no rule at the start can tell them apart. A node would have to
+store the tokens and the time for each tenant that it has refused, and load them before its first push. That is a new file format, and a wrong clock or a restored disk could then refuse a
+tenant within its limit. It was not built. Each joint restart gives at most one allowance. From a baseline of 105 KB/s on, the allowance refills in 4 s anyway.
+
 **Result.** Three nodes, restarted in turn nine times in 105 s, with pushes to random nodes: 16.5 times before and 10.5 after, in one
 run each. A second tenant that offered 9.5 times got no 429.
 

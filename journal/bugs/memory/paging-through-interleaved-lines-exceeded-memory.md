@@ -15,3 +15,4 @@ another. Above 30% of the memory limit the query gets 400. The six clients now g
 **Cost.** The single client above is refused too, although its node had the memory to spare. A full cache would leave less.
 
 **Still open.** The 400, for the reasons in the other file. The blocks of a compacted day do not overlap, so a compaction ends it.
+The test above has it as an expected failure, and `TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush` the 503 before a flush.

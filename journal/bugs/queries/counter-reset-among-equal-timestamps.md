@@ -15,3 +15,6 @@ Over 500,000 compacted lines on three busy cores, ten uncached queries took 0.24
 **Failed attempt.** Sorting each pane alone is wrong: the two panes that all windows share interleave. `TestRangeQueryEqualsInstantQueriesHoweverSplit` showed that.
 
 **Test.** `TestCounterRateOrdersEqualTimestampsByFirstArrival`. Its sibling for cluster version 1 pins the former result on the same samples.
+
+**Still open.** A node of 256 MiB refuses 800,000 samples, which fitted before. `TestCounterRateTakesAsManySamplesAsInClusterVersion1` is expected to fail. Only tied samples need an order,
+but a worker cannot know whether another one has the same timestamp, so a fix needs a second pass over those.

@@ -18,3 +18,6 @@ all if the manifest is older than the previous one.
 **Cost.** A query with several range functions scans two parts. Backdated pushes widen the repeated part, and a query in passes starts again altogether. A query with one range function is unchanged.
 
 **Tests.** `TestRangeFunctionsAndPassesSeeOneSnapshot` pushes after each listing, and moves the data under the query. `TestFlushDuringARatioRepeatsNoScanOfOlderObjects`.
+
+**Still open.** Those two restarts. `TestFlushRepeatsNoScanOfAQueryInPassesOrBesideBackdatedPushes` is expected to fail: a flush raises the reads of objects from 10 to 18, and from about 14 to 22.
+A fix needs replicas that keep the listed records until the query ends.

@@ -43,8 +43,18 @@ They have scripted tests, which were not mutated again.
 | `runWithEachDamage` clears the disk caches | `TestDamagedObjectIsNamedByQueriesAndVerification` fails if a frame needs no checksum* |
 | The simulated operator recreates an empty root | That hides an open bug, which `TestDeletedEmptyManifestIsRebuiltThroughAnyNode` shows |
 
+## A bound without an assertion
+
+An independent tester (a model) removed the bound on the keys of a merge of ties, and no test failed. An earlier test had required its 400, which the release of keys then
+made unreachable. `TestTiesAreMergedFromBlocksWhoseOtherKeysExceedTheMemory` now measures the live heap at each read of a block. It grows by 4.8 MB, and by 18.9 MB without
+the bound; the test allows 10.1 MB.
+
 ## What CI omits
 
-CI is unchanged. It only matches the texts of the mutations, and skips the `fastlz` tests on a CPU without AVX-512.
-Its `-race` step skips three slow tests. Run once with `-race`, these passed: `TestLargestPagesOfOneTimestamp` (24 s), and the seeds 0 and 1 of
-`TestMetricsCountEachEntryOnce` (of 32) and of `TestAggregationInPassesCountsEachEntryOnce` (of 6), with up to 64 s for one seed.
+CI only matches the texts of the mutations.
+
+Its `-race` step skipped three tests. It now runs `TestLargestPagesOfOneTimestamp` (17 s on four cores), and the seeds 1 to 5 of `TestMetricsCountEachEntryOnce` (of 32) and of
+`TestAggregationInPassesCountsEachEntryOnce` (of 6), which take 1.5 to 4.8 s each. Seed 0 of both, which takes up to 64 s, passed once with `-race`. All seeds run without it.
+
+The `fastlz` tests skip on a CPU without AVX-512. `Encode` returns before its first vector instruction there, by the same variable, so no code that such a CPU can run goes untested.
+The tests of `internal/block` then use another encoder. A pass on such a CPU says nothing about the assembly. On one with AVX-512, all four tests ran and passed.
