@@ -123,6 +123,22 @@ func TestUsageSurvivesTheRebuildOfALostManifest(t *testing.T) {
 	cluster.requireUsage(t, map[string]usage.Row{"acme": {IngestedBytes: int64(len("sampled" + "published" + "later" + "backdated"))}})
 }
 
+func TestBackdatedLinesAfterARebuildCountWhileTheSettingsAreDamaged(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client := cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "sampled"))
+	cluster.runAdmin(t, "tenant", "set", "acme", "delete_request_cancel_period=1s").requireExit(0)
+	cluster.runAdminUntilSuccess(t, "usage")
+	// The rebuilt manifest may have had a purge of any line, so each publication needs the deletions.
+	requireNoError(t, cluster.openBucket(t).Delete(t.Context(), "manifests/acme"))
+	cluster.runAdmin(t, "rebuild", "manifests/acme", "--confirm").requireExit(0)
+	cluster.runAdminUntilSuccess(t, "usage")
+	client.push(newStream(labels{"app": "b"}, baseTime.Add(-time.Minute), "backdated"))
+	requireNoError(t, cluster.openBucket(t).Put(t.Context(), "settings/root.json", []byte("damaged")))
+	cluster.requireUsage(t, map[string]usage.Row{"acme": {IngestedBytes: int64(len("sampled" + "backdated"))}})
+}
+
 func TestRefusedBytesSurviveACrashOfTheirNode(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})

@@ -41,9 +41,17 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 	})
 }
 
+// deletionRefreshTimeout is how long readIrrevocableDeletions waits for the bucket before it asks the replicas.
+const deletionRefreshTimeout = time.Second
+
 // readIrrevocableDeletions implements compactor.Config.ReadIrrevocableDeletions.
 func (s *services) readIrrevocableDeletions(ctx context.Context, tenant string) (model.Deletions, error) {
-	err := s.tenants.Refresh(ctx)
+	refreshCtx, cancel := context.WithTimeout(ctx, deletionRefreshTimeout)
+	err := s.tenants.Refresh(refreshCtx)
+	// An erasure confirms its requests before it purges, so a quorum of the replicas has them too.
+	if cancel(); err != nil {
+		err = s.propagation.EnsureCurrent(ctx)
+	}
 	deletions := s.tenants.GetLifecycle(tenant).ListIrrevocableDeletionsWithTimes()
 	deletions = slices.Concat(deletions, s.tenants.GetRetentionPolicy(tenant).ListDeletions(s.clock.Now()), s.tenants.GetExpiryDeletions(tenant))
 	if retention := s.tenants.GetCachedRetention(tenant); retention > 0 {

@@ -7,8 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/version"
+	"ringlog/internal/wait"
 )
 
 func TestTenantDeletionPublishesIfOnlyTheManifestHasRemovals(t *testing.T) {
@@ -60,4 +62,22 @@ func TestTenantDeletionKeepsTheReplacedRequestsUntilItIsProcessed(t *testing.T) 
 			checkEqual(t, []string{model.AllStreamsQuery}, listQueriesAppliedBefore(now))
 		})
 	}
+}
+
+// Before cluster version 2, the usage omits all entries that are published after the deletion.
+func TestTenantDeletionInTheFirstClusterVersionFollowsASlowPublication(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newExpiryStore(t)
+		s.IsFeatureActive = func(version.Feature) bool { return false }
+		publicationError := errors.New("the deletion proceeds before the publication has finished")
+		s.StoredEntries.MayHaveRemovals = func(context.Context, string) bool { return true }
+		s.StoredEntries.Publish = func(ctx context.Context) error {
+			if wait.Sleep(ctx, 15*time.Second) {
+				publicationError = nil
+			}
+			return ctx.Err()
+		}
+		s.PublishBeforeTenantDeletion(t.Context(), "acme", time.Now)
+		knownbug.Expect(t, "`tenant delete` omits usage if its publication takes over 10 s", func() error { return publicationError })
+	})
 }

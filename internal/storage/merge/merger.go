@@ -35,7 +35,7 @@ type Config struct {
 	// FindRemoteCandidates calls FindCandidates on the Merger of node, which may be this one. It fails if node is slow.
 	FindRemoteCandidates func(ctx context.Context, node model.NodeID, request CandidateRequest) ([]string, error)
 	ReadRecords          ReadRecordsFunc
-	// ReadIrrevocableDeletions, if not nil, reads from the bucket what the tenant's retentions and irrevocable deletions select.
+	// ReadIrrevocableDeletions, if not nil, reads what the tenant's retentions and irrevocable deletions select.
 	// With an error, it returns those that it has read last.
 	ReadIrrevocableDeletions func(ctx context.Context, tenant string) (model.Deletions, error)
 	// ReadCached, if not nil, fills read from what was passed to CacheObject, and reports whether it could.

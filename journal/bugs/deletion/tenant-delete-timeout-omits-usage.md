@@ -11,6 +11,8 @@ depends on the first publication, and the deletion waits no longer than before.
 **Cost.** A field of the settings, from cluster version 2 on.
 
 **Remains.** The first publication still matters where the manifest [has no record of its expiries](retention-omitted-unexpired-usage.md), and
-before cluster version 2.
+before cluster version 2. An independent tester (a model) then got 200 of 1,000,200 bytes with 1.5 s of bucket latency, for a tenant that was only merged.
+A root of format 4 does not tell a merge from a purge, and counting those lines could bill removed ones twice.
 
 **Test.** `TestTenantDeletionKeepsTheReplacedRequestsUntilItIsProcessed`.
+`TestTenantDeletionInTheFirstClusterVersionFollowsASlowPublication` is expected to fail.
