@@ -15,7 +15,8 @@ lists it, the next garbage collection. Collecting in each sweep would list all o
 
 No change of the erasure alone can prevent that: it cannot tell a crashed writer from a paused one, and waiting for a crashed one would never end. A change of every
 upload could: store an empty object, read the settings, and replace that object with `If-Match`, while an erasure deletes the empty objects. That adds two sequential
-requests to each flush and merge, and every reader of a listing must skip such objects. It was not attempted.
+requests to each flush and merge, and every reader of a listing must skip such objects. A flush would also have to filter its records, and fail while the settings are
+unreadable, whereas it now needs only one PUT to make them durable. It was not attempted.
 
 **Cost.** While a processed request exists, one node reads the footers of all level-0 objects in each sweep. A status can return to `received`,
 and `resume` then gets 409.
