@@ -15,6 +15,7 @@ import (
 
 	"ringlog/internal/admin"
 	"ringlog/internal/bucket"
+	"ringlog/internal/status"
 	"ringlog/internal/storage/backup"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/wait"
@@ -161,18 +162,33 @@ func (f *adminFlags) createBackup(command *cobra.Command, target *bucket.Client)
 
 // publishLines needs no node if --bucket names the bucket of a stopped cluster.
 func (f *adminFlags) publishLines(ctx context.Context, client *admin.Client, source bucket.Bucket, clusterID string) error {
+	publishThroughNode := func() error {
+		err := client.PublishCluster(ctx, clusterID)
+		if err != nil && status.GetCode(err) == status.PreconditionFailed {
+			return publicationDamageError{err}
+		}
+		return err
+	}
 	if f.bucket.URL == "" {
-		return client.PublishCluster(ctx, clusterID)
+		return publishThroughNode()
 	}
 	stoppedErr := backup.PublishStopped(ctx, source)
 	if stoppedErr == nil || errors.Is(stoppedErr, compactor.ErrSectionsDeferred) {
 		return nil
 	}
-	if err := client.PublishCluster(ctx, clusterID); err != nil {
+	if errors.Is(stoppedErr, compactor.ErrPublicationDamaged) {
+		return stoppedErr
+	}
+	if err := publishThroughNode(); err != nil {
 		return fmt.Errorf("without a node: %w; through the node at --url: %w", stoppedErr, err)
 	}
 	return nil
 }
+
+// publicationDamageError is a node's response for compactor.ErrPublicationDamaged, and already has the text of that.
+type publicationDamageError struct{ error }
+
+func (publicationDamageError) Is(target error) bool { return target == compactor.ErrPublicationDamaged }
 
 const backupSourceUsage = "`URL` that 'ringlog admin backup' got as --to"
 

@@ -34,7 +34,10 @@ func (s *services) serveClusterPublish(writer http.ResponseWriter, request *http
 		return status.Errorf(status.Conflict, "this node belongs to cluster %s, not to %.128q", s.cluster.ID, expected)
 	}
 	// The copy finds each tenant with a deferred section, and reports it.
-	if err := s.PublishCluster(request.Context()); err != nil && !errors.Is(err, compactor.ErrSectionsDeferred) {
+	switch err := s.PublishCluster(request.Context()); {
+	case errors.Is(err, compactor.ErrPublicationDamaged):
+		return status.Errorf(status.PreconditionFailed, "%w", err)
+	case err != nil && !errors.Is(err, compactor.ErrSectionsDeferred):
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)

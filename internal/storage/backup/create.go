@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/parallel"
 	"ringlog/internal/ring"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 )
 
@@ -22,7 +23,8 @@ const maxCommitAttempts = 4
 var errNumberTaken = errors.New("another backup to this destination finished first")
 
 // Create adds a backup of the cluster whose bucket is source to target. It calls publishLines once, which must return
-// nil only if each line that was acknowledged before that call is in a manifest or a deferred section.
+// nil only if each line that was acknowledged before that call is in a manifest or a deferred section. After
+// compactor.ErrPublicationDamaged, the backup is incomplete.
 func Create(ctx context.Context, source, target *bucket.Client, publishLines func(ctx context.Context, clusterID string) error,
 	reporter *Reporter,
 ) (Summary, error) {
@@ -37,12 +39,20 @@ func Create(ctx context.Context, source, target *bucket.Client, publishLines fun
 	if err := prepareDestination(ctx, target, cluster.ID); err != nil {
 		return Summary{}, err
 	}
-	if err := publishLines(ctx, cluster.ID); err != nil {
-		return Summary{}, fmt.Errorf("publish the acknowledged lines: %w", err)
-	}
 	header := Inventory{Format: inventoryFormat, ClusterID: cluster.ID, StartTime: startTime}
+	publishErr := publishLines(ctx, cluster.ID)
+	if publishErr != nil {
+		publishErr = fmt.Errorf("publish the acknowledged lines: %w", publishErr)
+		if !errors.Is(publishErr, compactor.ErrPublicationDamaged) {
+			return Summary{}, publishErr
+		}
+		if clusterVersion, err := ring.ReadClusterVersion(ctx, source); err != nil || clusterVersion < incompleteBackupFeature.Version {
+			return Summary{}, errors.Join(publishErr, err)
+		}
+		header.Format, header.OmittedRoots = incompleteInventoryFormat, []string{unpublishedRoot}
+	}
 	inventory, err := writeBackup(ctx, source, target, header, reporter)
-	return inventory.getSummary(), err
+	return inventory.getSummary(), errors.Join(err, publishErr)
 }
 
 // prepareDestination makes sure that target is empty or holds only backups of clusterID, and that no node starts on it.
@@ -75,7 +85,7 @@ func attemptBackup(ctx context.Context, source, target bucket.Bucket, inventory 
 	if err != nil {
 		return inventory, err
 	}
-	inventory.Number = writer.number
+	inventory.Number, inventory.OmittedRoots = writer.number, slices.Clone(inventory.OmittedRoots)
 	initialSettings := tenant.NewRegistry(source)
 	if err := initialSettings.Refresh(ctx); err != nil {
 		return inventory, err
@@ -102,8 +112,11 @@ func attemptBackup(ctx context.Context, source, target bucket.Bucket, inventory 
 		return inventory, damage.Err()
 	}
 	slices.Sort(inventory.OmittedRoots)
-	if err := commitInventory(ctx, target, inventory); err != nil || damage.Err() == nil {
+	if err := commitInventory(ctx, target, inventory); err != nil {
 		return inventory, err
+	}
+	if damage.Err() == nil {
+		return inventory, inventory.checkComplete()
 	}
 	return inventory, fmt.Errorf("%w; it has all other tenants: %w", inventory.checkComplete(), damage.Err())
 }

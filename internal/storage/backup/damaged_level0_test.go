@@ -2,40 +2,44 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"slices"
 	"testing"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 )
 
-// The unpublished object has only an entry of tenant "acme". An incomplete backup would still have the other tenant.
 func TestDamagedLevel0ObjectLeavesABackupOfTheOtherTenants(t *testing.T) {
 	t.Parallel()
-	createBackup := func(isTruncated bool) error {
-		cluster, backups, ctx := startCluster(t), startBucket(t), t.Context()
-		requireErrorIs(t, ring.Reset(ctx, cluster, "ID", incompleteBackupFeature.Version), nil)
-		key := catalog.Level0Key(1, cluster.lines.flushEntry("acme").ID)
-		if isTruncated {
-			requireErrorIs(t, cluster.Put(ctx, key, []byte(readObjects(t, cluster)[key][:4])), nil)
-		}
-		_, createErr := Create(ctx, cluster.Client, backups.Client, func(ctx context.Context, _ string) error {
-			if err := cluster.lines.PublishFlushed(ctx, nil); !errors.Is(err, compactor.ErrSectionsDeferred) {
-				return err
-			}
-			return nil
+	cluster, backups, target, ctx := startCluster(t), startBucket(t), startBucket(t), t.Context()
+	createBackup := func() error {
+		_, err := Create(ctx, cluster.Client, backups.Client, func(ctx context.Context, _ string) error {
+			return cluster.lines.PublishFlushed(ctx, nil)
 		}, newReporter(t))
-		numbers, err := listInventories(ctx, backups)
-		requireErrorIs(t, err, nil)
-		if len(numbers) == 0 {
-			requireErrorContains(t, createErr, key)
-			return fmt.Errorf("the destination has no inventory: %w", createErr)
-		}
-		return nil
+		return err
 	}
-	requireErrorIs(t, createBackup(false), nil)
-	knownbug.Expect(t, "A damaged unpublished level-0 object fails the whole backup", func() error { return createBackup(true) })
+	requireErrorIs(t, createBackup(), nil)
+	key := catalog.Level0Key(1, cluster.lines.flushEntry("acme").ID)
+	requireErrorIs(t, cluster.Put(ctx, key, []byte(readObjects(t, cluster)[key][:4])), nil)
+	cluster.lines.flushEntry("other")
+	// An earlier cluster version has no incomplete backups, so this one takes no number.
+	requireErrorIs(t, createBackup(), compactor.ErrPublicationDamaged)
+	requireErrorIs(t, ring.Reset(ctx, cluster, "ID", incompleteBackupFeature.Version), nil)
+	for range 2 {
+		err := createBackup()
+		requireErrorContains(t, err, key)
+		requireErrorContains(t, err, "is incomplete")
+	}
+	plan, err := PlanPrune(ctx, backups, 1)
+	requireErrorIs(t, err, nil)
+	if expected := []uint64{1, 3}; !slices.Equal(plan.KeptNumbers, expected) {
+		t.Fatalf("the plan keeps the backups %v, expected %v", plan.KeptNumbers, expected)
+	}
+	_, err = Verify(ctx, backups, Newest, newReporter(t))
+	requireErrorContains(t, err, "unpublished")
+	requireErrorContains(t, backups.restoreBackup(target.Client, RestoreOptions{}), "unpublished")
+	requireErrorIs(t, backups.restoreBackup(target.Client, RestoreOptions{AllowsDamage: true}), nil)
+	requireErrorIs(t, newTestSource(t, target).CompactAll(ctx, 0), nil)
+	requireEntryCount(t, target, 3)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
@@ -18,6 +19,9 @@ import (
 
 var incompleteBackupFeature = version.Feature{Name: "a backup that omits a damaged tenant", Version: 2}
 
+// unpublishedRoot stands in OmittedRoots for the level-0 objects whose publication has failed. Their tenants are unknown.
+const unpublishedRoot = "level0/"
+
 // isTenantDamage reports whether err, from copyRoot, shows damage that only the tenant of rootKey has.
 func isTenantDamage(rootKey string, err error) bool {
 	_, isManifest := catalog.ParseManifestKey(rootKey)
@@ -27,16 +31,34 @@ func isTenantDamage(rootKey string, err error) bool {
 
 // checkComplete returns an error if i has OmittedRoots.
 func (i Inventory) checkComplete() error {
-	if len(i.OmittedRoots) == 0 {
+	var omissions []string
+	if slices.Contains(i.OmittedRoots, unpublishedRoot) {
+		omissions = append(omissions, "the lines of any tenant that damage has kept unpublished")
+	}
+	if keys := slices.DeleteFunc(slices.Clone(i.OmittedRoots), func(key string) bool { return key == unpublishedRoot }); len(keys) > 0 {
+		omissions = append(omissions, fmt.Sprintf("%d manifests or rule documents of damaged tenants, among them %s", len(keys), keys[0]))
+	}
+	if len(omissions) == 0 {
 		return nil
 	}
-	return fmt.Errorf("backup %d is incomplete: it omits %d manifests or rule documents of damaged tenants, among them %s",
-		i.Number, len(i.OmittedRoots), i.OmittedRoots[0])
+	return fmt.Errorf("backup %d is incomplete: it omits %s", i.Number, strings.Join(omissions, ", and "))
+}
+
+// hasRoot reports whether i has what a later backup omits under key.
+func (i Inventory) hasRoot(key string) bool {
+	if key == unpublishedRoot {
+		return !slices.Contains(i.OmittedRoots, key)
+	}
+	return slices.ContainsFunc(i.Objects, func(entry Entry) bool { return entry.Key == key })
 }
 
 // failOmittedRoots makes the queries of each tenant fail whose manifest inventory omits. They would otherwise find no line.
 func failOmittedRoots(ctx context.Context, store bucket.Bucket, inventory Inventory, reporter *Reporter) error {
 	for _, key := range inventory.OmittedRoots {
+		if key == unpublishedRoot {
+			reporter.Printf("Warning: the backup lacks the lines that damage had kept unpublished. Their tenants are unknown, so no query reports that.")
+			continue
+		}
 		tenantID, isManifest := catalog.ParseManifestKey(key)
 		if !isManifest {
 			reporter.Printf("Warning: the backup omits the rules in %s. Their tenant must set them again.", key)
@@ -67,9 +89,7 @@ func selectKeptBackups(ctx context.Context, store bucket.Bucket, numbers []uint6
 				omittedByAll = inventory.OmittedRoots
 			} else if err == nil {
 				previousCount := len(omittedByAll)
-				omittedByAll = slices.DeleteFunc(omittedByAll, func(key string) bool {
-					return slices.ContainsFunc(inventory.Objects, func(entry Entry) bool { return entry.Key == key })
-				})
+				omittedByAll = slices.DeleteFunc(omittedByAll, inventory.hasRoot)
 				isKept = isKept || len(omittedByAll) < previousCount
 			}
 		}

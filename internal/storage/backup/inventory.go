@@ -128,7 +128,7 @@ type Inventory struct {
 	StartTime time.Time `json:"start_time"`
 	Objects   []Entry   `json:"objects"`
 	// OmittedRoots holds the keys of the manifests and rule documents that damage has kept from the backup. Objects may still have
-	// some data objects of such a manifest.
+	// some data objects of such a manifest. It may also hold unpublishedRoot.
 	OmittedRoots []string `json:"omitted_roots,omitempty"`
 }
 

@@ -42,19 +42,21 @@ func (c *Compactor) finishPublication(ctx context.Context, notices catalog.Level
 		publishErr = c.PublishRequiredPacks(ctx)
 	}
 	if c.config.Cluster != nil {
-		c.dropNotices(ctx, publishErr != nil)
+		// Replicas never drop the notice of a missing object. The check below reports it, and any error of this one.
+		unpublished, selectErr := c.store.SelectUnpublished(ctx, notices)
+		c.dropNotices(ctx, publishErr != nil || selectErr != nil || len(unpublished) > 0)
 	}
 	deferredErr := c.PublishDeferred(ctx)
 	if publishErr != nil || err != nil {
-		return errors.Join(publishErr, deferredErr, err)
+		return markPublicationDamage(errors.Join(publishErr, deferredErr, err))
 	}
 	for _, expected := range []catalog.Level0Set{notices, missing} {
 		unpublished, err := c.store.SelectUnpublished(ctx, expected)
 		if err != nil {
-			return err
+			return markPublicationDamage(err)
 		}
 		for _, key := range unpublished.ListKeys() {
-			return document.NewDamageError(key, "is missing, but a replica has flushed it")
+			return markPublicationDamage(document.NewDamageError(key, "is missing, but a replica has flushed it"))
 		}
 	}
 	if catalog.IsDamage(deferredErr) || errors.Is(deferredErr, block.ErrCorrupt) {
