@@ -149,10 +149,13 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Replicas of an abandoned partition accepted a revoked token](bugs/access/abandoned-partition-accepted-a-revoked-token.md)
 - [A YAML alias inside `retention_stream` was refused](bugs/access/alias-in-stream-retention-was-refused.md)
 - [A command with `--bucket` converted the settings of a running earlier release](bugs/access/bucket-command-converted-running-settings.md)
+- [Creating many tokens at once delays pushes (open)](bugs/access/bulk-token-creation-delays-pushes.md)
 - [A byte order mark became part of the operator token](bugs/access/byte-order-mark-in-the-token-file.md)
 - [A crash lost tenants' latest audit entries](bugs/access/crash-lost-tenants-audit-entries.md)
 - [The audit log omitted a valid operator token](bugs/access/created-token-without-an-audit-entry.md)
 - [A delayed `token confirm` confirmed a later repair](bugs/access/delayed-confirmation-of-a-later-repair.md)
+- [Requests that waited at a paused node applied to the next owner of a tenant's ID](bugs/access/delayed-request-reached-next-owner.md)
+- [A failed second attempt canceled a slow PUT of the audit log](bugs/access/failed-attempt-canceled-slow-audit-put.md)
 - [An isolated node refused requests only after 8.5 s](bugs/access/isolated-node-refused-late.md)
 - [A new token got 503 from a node without the bucket](bugs/access/new-token-unknown-without-the-bucket.md)
 - [A running query returned the lines of the tenant's next owner](bugs/access/query-outlasted-a-tenant-deletion.md)
@@ -192,6 +195,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A node started on a copy of any bucket endpoint but the first](bugs/backup/copy-of-a-later-endpoint.md)
 - [One corrupt level-0 object blocked every tenant of a restored cluster](bugs/backup/corrupt-level0-blocked-restore.md)
 - [One damaged tenant failed the backup of all](bugs/backup/damaged-tenant-failed-the-backup-of-all.md)
+- [`--deletions-from` guessed why its source lacked a request](bugs/backup/deletion-source-guessed-cancellations.md)
 - [`--deletions-from` a restore of an earlier backup dropped a delete request](bugs/backup/deletion-source-of-another-branch.md)
 - [The empty ledgers of a ring rebuild disabled the check of a lagging replica](bugs/backup/empty-ledger-disabled-the-replica-check.md)
 - [An extended audit object did not prove the descent of a backup](bugs/backup/extended-audit-object-proved-no-descent.md)
@@ -211,6 +215,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [One start with the old `--bucket` after a move made peers drop lines](bugs/backup/old-bucket-url-after-move.md)
 - [An older `--deletions-from` canceled the backup's delete requests](bugs/backup/older-deletion-source-canceled-requests.md)
 - [A querier with another cluster's WAL stopped a restored cluster](bugs/backup/querier-with-foreign-wal.md)
+- [After a move, `rebind` changed the source of exports](bugs/backup/rebind-changed-export-source.md)
 - [Rebind left the newest copy open after a further move](bugs/backup/rebind-ignored-a-further-move.md)
 - [`rebind` of a copy left the original usable](bugs/backup/rebind-left-the-original-usable.md)
 - [`admin rebind` retired a bucket that the cluster still needed](bugs/backup/rebind-retired-a-bucket-in-use.md)
@@ -234,11 +239,15 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A restore trusted a manifest that was outdated together with its marker](bugs/backup/restore-trusted-outdated-manifest.md)
 - [A restored cluster was ready before it answered queries](bugs/backup/restored-cluster-was-ready-too-early.md)
 - [After `restore --deletions-from`, the deletion of a resumed tenant never finished](bugs/backup/restored-tenant-deletion-never-finished.md)
+- [After `tenant resume`, every deletion source counted as older than the backup](bugs/backup/resumed-tenant-refused-deletion-source.md)
 - [`token revoke --bucket` failed after a restore](bugs/backup/revocation-failed-after-a-restore.md)
+- [A salvage billed expired lines again](bugs/backup/salvage-billed-removed-lines.md)
 - [A salvage forgot a missing object of an outdated manifest](bugs/backup/salvage-forgot-a-missing-object.md)
 - [A salvage left a ledger older than its marker](bugs/backup/salvage-left-an-outdated-ledger.md)
 - [A salvage left each active tenant at 503 without naming it](bugs/backup/salvage-left-outdated-manifests.md)
 - [A salvage served an outdated manifest with a missing page, and lost the newer objects](bugs/backup/salvage-skipped-the-adoption-after-a-missing-page.md)
+- [After a move, the next backup dropped arbitrary arrival times](bugs/backup/second-copy-dropped-recent-arrivals.md)
+- [On SeaweedFS, a backup could omit a tenant's arrival times](bugs/backup/short-listing-hid-arrivals.md)
 - [On SeaweedFS, an intact backup was refused after a prune](bugs/backup/short-listing-refused-a-backup.md)
 - [`token revoke` on the former bucket reported success](bugs/backup/token-revoked-on-the-former-bucket.md)
 - [`--deletions-from` refused valid sources without tokens](bugs/backup/valid-deletion-source-was-refused.md)
@@ -254,13 +263,16 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The documented rsyslog action and Telegraf output exceeded the limit of a body](bugs/clients/documented-agents-exceeded-the-body-limit.md)
 - [An export made stream labels of parsed fields and metadata](bugs/clients/export-made-labels-of-fields.md)
 - [A failed push made `ringlog query` omit acknowledged lines](bugs/clients/failed-push-shifted-query-pages.md)
+- [A filtered import after an expiry repeats lines of a large tie (open)](bugs/clients/filtered-import-after-an-expiry-repeats-a-large-tie.md)
 - [Imports repeated, reordered or omitted lines that the tenant had](bugs/clients/import-identities-depended-on-the-filter.md)
 - [The first identities of imports lost and repeated lines](bugs/clients/import-identity-regressions.md)
+- [An import and an agent both stored a line with an explicit level](bugs/clients/import-repeated-agent-lines-with-a-level.md)
 - [An import repeated lines](bugs/clients/import-repeated-lines.md)
 - [An import of a backward query reversed the lines of each timestamp](bugs/clients/import-reversed-equal-timestamps.md)
 - [`export - | import -` reported success after a failed export](bugs/clients/import-verified-an-empty-input.md)
 - [An import was "verified" with missing lines](bugs/clients/import-verified-missing-lines.md)
 - [A killed Collector repeats its backlog](bugs/clients/killed-collector-repeats-its-backlog.md)
+- [A lost object stopped an import with `--no-verify`](bugs/clients/lost-object-stopped-import.md)
 - [Exports from before and after a move repeated lines](bugs/clients/move-changed-the-source-of-exports.md)
 - [The documented Node.js configurations lost or repeated lines](bugs/clients/nodejs-configurations-lost-or-repeated-lines.md)
 - [One logged NUL character ended `ringlog push`, and the application with it](bugs/clients/nul-character-ended-a-pipe.md)
@@ -307,6 +319,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A delayed cancellation undid a repeated delete request](bugs/deletion/delayed-cancellation.md)
 - [A delayed `PATCH` shortened a retention after a later change](bugs/deletion/delayed-confirmed-patch.md)
 - [A delayed repair returned deleted lines to an erased WAL](bugs/deletion/delayed-repair-outlasted-erasure.md)
+- [A delayed delete request without `end` deleted later lines](bugs/deletion/delayed-request-deleted-later-lines.md)
 - [A delayed delete request undid a cancellation](bugs/deletion/delayed-request-undoes-cancellation.md)
 - [A longer retention returned a copy of expired lines that arrived before it](bugs/deletion/early-copy-of-expired-lines-returns.md)
 - [Expired lines stayed in packs](bugs/deletion/expired-lines-in-packs.md)
@@ -318,10 +331,13 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A free WAL file was forgotten after a failed rename](bugs/deletion/forgotten-free-segment.md)
 - [A former ingester kept deleted lines](bugs/deletion/former-ingester-kept-lines.md)
 - [A former ingester kept deleted lines in a free WAL file](bugs/deletion/free-files-of-a-former-ingester.md)
+- [A full record of removals omitted unrelated imports from the usage](bugs/deletion/full-removal-record-omitted-other-lines.md)
 - [A hedged push counted its refused bytes twice](bugs/deletion/hedged-push-counted-refusal-twice.md)
 - [Lines that arrived between an expiry and a longer retention were returned twice](bugs/deletion/hidden-push-stored-twice.md)
+- [An idle tenant's deleted lines are omitted from the usage after an upgrade (open)](bugs/deletion/idle-tenant-omits-usage-after-upgrade.md)
 - [Lines that a paused or replaced node brought back stayed in the bucket and the caches](bugs/deletion/late-lines-stayed.md)
 - [A later commit lowered the recorded cutoff of an expiry](bugs/deletion/later-commit-lowered-cutoff.md)
+- [Two edits of a long `retention_stream` doubled a resent backfill](bugs/deletion/limit-on-expiries-doubled-a-resend.md)
 - [A node of the earlier release committed an upgraded node's longer retention](bugs/deletion/longer-retention-forwarded-to-an-old-node.md)
 - [A push of thousands of days delayed other tenants' deletions](bugs/deletion/many-days-blocked-deletions.md)
 - [A merge that also expired lines billed a resend](bugs/deletion/merge-with-expiry-billed-resend.md)
@@ -329,10 +345,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Omitted usage marked no row until the upgrade was finalized](bugs/deletion/omission-marked-no-row-before-finalization.md)
 - [A push after the cancel period got 204, and was erased](bugs/deletion/push-after-cancel-period.md)
 - [A queued record outlasted the erasure of a WAL](bugs/deletion/queued-record-outlasted-erasure.md)
+- [A rebuild billed the lines of an abandoned object again](bugs/deletion/rebuild-billed-abandoned-lines-again.md)
 - [A rebuild after a sweep billed the removed lines again](bugs/deletion/rebuild-billed-removed-lines.md)
 - [A rebuilt manifest lost the usage of backdated lines](bugs/deletion/rebuild-lost-backdated-usage.md)
 - [A rebuild that dropped nothing made later rebuilds omit usage](bugs/deletion/rebuild-records-false-missing-bytes.md)
 - [A read that the bucket rejected omitted an object from the usage](bugs/deletion/rejected-read-omits-usage.md)
+- [A removed node still had the lines in its cache at `processed`](bugs/deletion/removed-node-kept-its-cache.md)
 - [A resend that was removed before a merge was billed twice](bugs/deletion/removed-resend-billed-twice.md)
 - [A repair of the settings deleted lines that a longer retention had spared](bugs/deletion/repair-deleted-spared-lines.md)
 - [A repair of the settings deleted unpublished lines](bugs/deletion/repair-deleted-unpublished-lines.md)
@@ -349,12 +367,16 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A temporary shorter retention forgot delete requests](bugs/deletion/temporary-retention-forgets-requests.md)
 - [`tenant delete` after a rebuild omitted unpublished lines from the usage](bugs/deletion/tenant-delete-after-rebuild-omitted-usage.md)
 - [Other tenants used up the publication timeout of `tenant delete`](bugs/deletion/tenant-delete-timeout-omits-usage.md)
+- [Over HTTPS, a cancellation without a delay got 409](bugs/deletion/tls-handshake-counted-as-delay.md)
+- [Unreadable settings stopped publications, or omitted current lines from the usage](bugs/deletion/unreadable-settings-omitted-usage.md)
 - [An unreadable data directory, or a mounted cache, blocked every deletion](bugs/deletion/unusable-directory-blocked-deletions.md)
 
 ## bugs/ingestion
 
+- [Arrival times could expire before their lines](bugs/ingestion/arrivals-expired-by-a-cached-retention.md)
 - [Arrivals went back although the clock had not](bugs/ingestion/arrivals-went-back-with-a-steady-clock.md)
 - [Bursts in batches counted as within the baseline](bugs/ingestion/batched-bursts-counted-as-baseline.md)
+- [Batching slows some clients behind a proxy (open)](bugs/ingestion/batching-slows-unnamed-clients.md)
 - [A node without CPU time closed the connections of active clients](bugs/ingestion/busy-node-closed-an-active-connection.md)
 - [Two pushes that differed only in `detected_level` were stored as one](bugs/ingestion/client-level-not-in-identity.md)
 - [A crash in a large zone refilled an allowance](bugs/ingestion/crash-in-a-large-zone-refilled-the-allowance.md)
@@ -378,6 +400,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [After a change of a limit, a resend was stored again](bugs/ingestion/origin-depended-on-limits.md)
 - [An OTLP resource with many attributes lost its stream labels](bugs/ingestion/otlp-labels-after-many-attributes.md)
 - [An OTLP export with one resource for each record got 413](bugs/ingestion/otlp-resource-for-each-record-got-413.md)
+- [An overloaded cluster accepted more than it could publish](bugs/ingestion/overload-accepted-more-than-it-published.md)
 - [The re-execution for timer slack changed more than the slack](bugs/ingestion/re-execution.md)
 - [One rejected push made a node refuse other tenants' bursts](bugs/ingestion/rejected-push-closed-the-burst-window.md)
 - [A rejected event merged the events of different pushes](bugs/ingestion/rejected-time-made-a-clock-fine.md)
@@ -387,6 +410,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [One tenant's invalid bulk requests got another tenant 503](bugs/ingestion/slow-decode-refused-other-tenants.md)
 - [One tenant's slow uploads made other tenants' uploads deadlock](bugs/ingestion/slow-upload-held-the-overflow.md)
 - [Small gzip OTLP pushes overloaded a node](bugs/ingestion/small-gzip-pushes-overloaded-a-node.md)
+- [A split network admits the rate on each side (open)](bugs/ingestion/split-network-admits-the-rate-twice.md)
 - [Splunk HEC ignored the parameter `time`](bugs/ingestion/splunk-ignored-the-time-parameter.md)
 - [The raw endpoint of Splunk HEC omitted empty lines](bugs/ingestion/splunk-raw-omitted-empty-lines.md)
 - [One tenant's stalled requests made a node refuse every request](bugs/ingestion/stalled-requests-filled-the-limit.md)
@@ -409,10 +433,11 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Without a quorum, a push that had waited for memory got its 503 late](bugs/memory/late-503-after-a-wait-for-memory.md)
 - [The grants beyond the quota of lists had no total](bugs/memory/list-allowances-had-no-total.md)
 - [Log queries and tails extracted labels before they reserved memory](bugs/memory/log-queries-extract-unreserved-labels.md)
-- [Very long lines exceed the memory limit (open)](bugs/memory/long-lines-exceed-memory.md)
+- [Very long lines exceed the memory limit (partly fixed)](bugs/memory/long-lines-exceed-memory.md)
 - [Pushes of many empty lines exceeded the smallest memory limit](bugs/memory/many-empty-lines-exceeded-memory.md)
 - [Many labels took flushes and merges past the memory limit, or stopped them](bugs/memory/many-labels-exceeded-memory.md)
 - [Many small tenants took every node over its memory limit](bugs/memory/many-tenants-exceeded-memory.md)
+- [Mixed heavy load exceeds the memory limit (open)](bugs/memory/mixed-load-exceeds-memory.md)
 - [One tenant's lists of objects delayed other tenants](bugs/memory/object-lists-delayed-other-tenants.md)
 - [One tenant held a memory class, and others waited for up to a minute](bugs/memory/one-tenant-held-a-memory-class.md)
 - [Publishing beside two `| json` queries exceeded the memory limit](bugs/memory/outgrown-buffers-exceeded-memory.md)
@@ -499,7 +524,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A start that never voted withdrew the stop markers](bugs/replication/canceled-start-withdrew-stop-markers.md)
 - [A catch-up ignored a lost replica that had returned](bugs/replication/catch-up-ignored-a-returned-lost-replica.md)
 - [A change of owner after a canceled start discarded the proof of a disk](bugs/replication/chown-after-a-canceled-start.md)
-- [A change of owner after a crash looks like a restore (open)](bugs/replication/chown-after-a-crash-looks-like-a-restore.md)
+- [A change of owner after a crash looks like a restore (a limit)](bugs/replication/chown-after-a-crash-looks-like-a-restore.md)
 - [`chown` during an upgrade made nodes distrust their flushed disks](bugs/replication/chown-during-upgrade-discarded-disk-proof.md)
 - [A controller that fails during a ring change delays queries (open)](bugs/replication/controller-failure-during-a-ring-change-delays-queries.md)
 - [A cut link kept a working node unready, and a pause made a refusing one ready](bugs/replication/cut-link-gave-the-wrong-readiness.md)
@@ -514,7 +539,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`admin flush` reported success while absent nodes held unflushed lines](bugs/replication/flush-succeeded-during-a-recovery.md)
 - [Free space was 256 times too high on some file systems](bugs/replication/free-space-unit.md)
 - [One node's full disk stopped publishing and `remove-node`](bugs/replication/full-disk-blocked-publishing.md)
-- [A healthy node reports its peer's one-way block (open)](bugs/replication/healthy-node-reports-a-one-way-block.md)
+- [A healthy node reports its peer's one-way block (a limit)](bugs/replication/healthy-node-reports-a-one-way-block.md)
 - [Healthy nodes reported a one-way block when most of a large ring was absent](bugs/replication/healthy-nodes-reported-a-one-way-block.md)
 - [Three faults that an independent test of in-sync replicas found](bugs/replication/in-sync-replica-review.md)
 - [An inbound block of the controller's zone left its other nodes ready](bugs/replication/inbound-block-of-the-controllers-zone.md)
@@ -529,11 +554,11 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An outbound block of one zone made the healthy zone unready](bugs/replication/outbound-block-made-the-healthy-zone-unready.md)
 - [A node without replicas stayed ready during an outbound block](bugs/replication/outbound-block-without-replicas-was-missed.md)
 - [A panic in a flush or a merge would have ended each replica in turn](bugs/replication/panic-in-flush-repeated.md)
-- [A panic in a protocol's RPC handler ends the node (partly open)](bugs/replication/panic-in-protocol-handler-ends-the-node.md)
+- [A panic in a protocol's RPC handler ends the node (intended)](bugs/replication/panic-in-protocol-handler-ends-the-node.md)
 - [A pause of the last replica stopped queries](bugs/replication/pause-ended-a-survivor.md)
 - [Lines stayed hidden after a retired replica had published them](bugs/replication/publication-of-a-retired-replica.md)
 - [A failed read was treated as lasting corruption](bugs/replication/read-errors-treated-as-corruption.md)
-- [Two remainders of the fixes of readiness and pairing (open)](bugs/replication/readiness-and-pairing-remainders.md)
+- [Two remainders of the fixes of readiness and pairing](bugs/replication/readiness-and-pairing-remainders.md)
 - [A notice from the bucket blocked a catch-up until the next publication](bugs/replication/recovered-notice-blocked-catch-up.md)
 - [A recovery did not wait for crashed ingesters that had restarted as queriers](bugs/replication/recovery-ignored-a-former-ingester.md)
 - [A restore, a rebuild of the ring and declare-lost omitted a missing level-0 object](bugs/replication/recovery-omitted-a-missing-object.md)
@@ -550,6 +575,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A node that restarted without a link to the controller was ready, and refused every push](bugs/replication/restart-without-a-link-was-ready.md)
 - [A restarted peer forgot the WAL position that showed a rollback](bugs/replication/restarted-peer-forgot-wal-position.md)
 - [A data directory restored over itself counted as the same disk](bugs/replication/restore-in-place-was-trusted.md)
+- [A survivor turned unready when its paused peer resumed](bugs/replication/resumed-peer-made-a-survivor-unready.md)
 - [A ring that is restored together with its version markers may be trusted (open)](bugs/replication/ring-restored-with-its-markers.md)
 - [Replicas that are declared lost while they run can acknowledge a push (open)](bugs/replication/running-lost-replicas-can-acknowledge.md)
 - [A notice from a scan of the bucket blocked a flush](bugs/replication/scanned-notice-blocked-a-flush.md)
@@ -565,7 +591,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A survivor did not copy the records that both lost replicas held](bugs/replication/survivor-ignored-records-of-lost-replicas.md)
 - [A survivor was read before it had copied the records of lost replicas](bugs/replication/survivor-read-before-its-copy.md)
 - [A node under a CPU quota stayed ready](bugs/replication/throttled-node-stayed-ready.md)
-- [An undecodable record needs an operator (open)](bugs/replication/undecodable-record-needs-an-operator.md)
+- [An undecodable record needs an operator (a limit)](bugs/replication/undecodable-record-needs-an-operator.md)
 - [The error for an unreadable record named a healthy node](bugs/replication/unreadable-record-error-named-a-healthy-node.md)
 - [An unreadable WAL segment ended every start](bugs/replication/unreadable-segment-ended-every-start.md)
 - [A corrupt record and a lost disk lost lines without a report](bugs/replication/unreported-loss-of-corrupt-record.md)
@@ -579,8 +605,10 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A restore drill sent false alerts](bugs/rules/drill-sent-alerts.md)
 - [An alert fired before its `for` after an isolation of the evaluator](bugs/rules/early-alert-after-isolation.md)
 - [An edit dropped queued samples if any rule of the tenant failed](bugs/rules/edit-dropped-queued-samples.md)
+- [An edit sent a second value for a timestamp](bugs/rules/edit-repeated-a-sample.md)
 - [`rules test` refused a file with an empty group](bugs/rules/empty-group-in-rule-file.md)
 - [A new runner resent nothing until its first evaluation ended](bugs/rules/first-evaluation-stopped-resends.md)
+- [A handback in an outage dropped a short alert](bugs/rules/handback-dropped-a-short-alert.md)
 - [A hung bucket made a group skip evaluations](bugs/rules/hung-bucket-skipped-evaluations.md)
 - [A hung receiver made a group skip evaluations](bugs/rules/hung-receiver-skipped-evaluations.md)
 - [An edit of `interval` ended a firing alert](bugs/rules/interval-edit-went-back.md)
@@ -595,11 +623,13 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A group that was created again skipped `for`](bugs/rules/recreated-group-skipped-for.md)
 - [A repeated YAML key exhausted a node's memory](bugs/rules/repeated-yaml-key.md)
 - [A short alert was sent as firing after its resolution](bugs/rules/replay-followed-its-resolution.md)
+- [An edit or a takeover resolved an alert that fired in another group](bugs/rules/resolution-preceded-other-groups.md)
 - [A resolution was sent once](bugs/rules/resolution-sent-once.md)
 - [An evaluator that resumed in an outage of the bucket missed edits](bugs/rules/returning-evaluator-in-an-outage.md)
 - [Listing rules exceeded the memory limit](bugs/rules/rule-list-memory.md)
 - [A slow bucket stopped the alerts of a group with a failing rule](bugs/rules/slow-bucket-stopped-alerts.md)
 - [A slow group sent alerts that had already expired](bugs/rules/slow-group-sent-expired-alerts.md)
+- [A slow rule made the other alerts of its group fire before their `for`](bugs/rules/slow-rule-fired-other-alerts.md)
 - [Slow templates held the shared memory pool](bugs/rules/slow-templates-held-memory.md)
 - [`startsAt` made Alertmanager skip `group_wait`](bugs/rules/starts-at-skipped-group-wait.md)
 - [Stored alerts were outside the tenant's 8 MiB](bugs/rules/stored-alerts-memory.md)
@@ -667,6 +697,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A restored level-0 object did not repair a missing or truncated deferred object](bugs/storage/restored-object-does-not-repair-deferred-key.md)
 - [`tenant unset` during a suspension deleted lines without `--confirm`](bugs/storage/retention-shortened-during-suspension.md)
 - [No retention applied after an upgrade if the ring listed a replaced node](bugs/storage/retention-suspended-by-replaced-node.md)
+- [`repair-ring` lowered the cluster version](bugs/storage/ring-rebuild-lowered-cluster-version.md)
 - [A round over more than 64 days wrote one object for each stream and day](bugs/storage/round-over-many-days-wrote-tiny-objects.md)
 - [A round dropped entries as copies of a damaged object](bugs/storage/round-trusted-disk-cache.md)
 - [On SeaweedFS, a listing omitted level-0 objects](bugs/storage/short-listing-hid-level0-objects.md)
@@ -680,6 +711,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`admin verify` missed corruption of the postings](bugs/storage/verify-misses-postings.md)
 - [`verify --bucket` passed an empty bucket, and failed a restored copy](bugs/storage/verify-passed-an-empty-bucket.md)
 - [`admin verify` reported missing objects in an intact cluster](bugs/storage/verify-reports-replaced-objects.md)
+- [`admin verify` was quadratic in the objects of late lines](bugs/storage/verify-was-quadratic-in-overlapping-objects.md)
 - [A rebuilt ledger reports collected objects as missing](bugs/storage/withdrawn-notices-outlive-a-rebuilt-ledger.md)
 
 ## bugs/tail
@@ -748,6 +780,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Tests depended on the machine's load and on other tests](bugs/tests/tests-depended-on-load-and-on-other-tests.md)
 - [Tests assumed that a push is stored in one partition](bugs/tests/tests-ignored-hedged-pushes.md)
 - [Some tests proved less than they seemed to](bugs/tests/tests-proved-less-than-they-seemed.md)
+- [Two scripts of earlier testers no longer fitted the product](bugs/tests/two-outside-scripts-were-replaced.md)
 - [Two seeds of the usage simulation exceeded the recovery timeout](bugs/tests/usage-simulation-exceeded-its-recovery-timeout.md)
 
 ## bugs/web

@@ -100,9 +100,9 @@ func (m *Manager) GetBudgetBytes() int64 {
 	return m.limitBytes / 8 * 5
 }
 
-// GetMaxLineBytes returns the length of the longest line that a push may store, which is 1/256 of the limit. A line cannot be
+// GetMaxLineBytes returns the length of the longest line that a push may store, which is 1/64 of the limit. A line cannot be
 // divided, and each running query or merge holds several copies of it outside its reservation.
-func (m *Manager) GetMaxLineBytes() int64 { return m.GetBudgetBytes() / 160 }
+func (m *Manager) GetMaxLineBytes() int64 { return m.GetBudgetBytes() / 40 }
 
 // GetGuaranteedBytes returns the size of a reservation that is granted whatever the other classes hold.
 func (m *Manager) GetGuaranteedBytes(class Class) int64 { return m.getShare(classTable[class].reserve) }

@@ -42,3 +42,15 @@ The same command with `--exclude-nodes 3`, at 7a7fd7da. The host withheld up to 
 
 No cost shows within this variation. On saturated nodes (`--scenario kill --scale 0.35`, four shared CPUs), an independent tester (a model) measured an incident search p90 of
 12 to 19 s against 6 to 11 s before these fixes, and a slowest new line of the burst of 2.0 to 4.4 s against 12 to 13 s. The cause was not isolated.
+
+## With the bound on a burst's backlog
+
+The same command at 0e4ee32e. The host withheld at most 6 s from a run.
+
+| | b4d8a7ee | 0e4ee32e |
+| --- | --- | --- |
+| Lines per CPU-second | 12,560; 15,207; 15,022 | 15,514; 16,046; 15,583 |
+| Bytes read from the bucket per line | 81; 83; 80 | 118; 117; 129 |
+| Violations, and lines missing of 4,692,120 | None | None |
+
+No cost in CPU time shows. The bucket reads are about half as large again; the cause was not isolated.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestLineThatDoesNotFitTheMemoryIsRejected(t *testing.T) {
-	const nodeLineBytes = memorytest.MinLimitBytes / 256
+	const nodeLineBytes = memorytest.MinLimitBytes / 64
 	c := startCluster(t, 3)
 	c.limits.MaxLineBytes = 2 * nodeLineBytes
 	sender := c.getMembers()[0]
@@ -16,7 +16,7 @@ func TestLineThatDoesNotFitTheMemoryIsRejected(t *testing.T) {
 	rejection, err := sender.Push(t.Context(), newRequest(encodeBody([]string{"valid", strings.Repeat("x", nodeLineBytes+1)}, "web")))
 	checkNoError(t, err)
 	checkEqual(t, 1, rejection.EntryCount)
-	if expected := "--memory-limit, the limit (max_line_bytes) is 1048576"; !strings.Contains(rejection.Message, expected) {
+	if expected := "--memory-limit, the limit (max_line_bytes) is 4194304"; !strings.Contains(rejection.Message, expected) {
 		t.Errorf("the cause is %q, expected it to contain %q", rejection.Message, expected)
 	}
 }

@@ -1,4 +1,4 @@
-# Very long lines exceed the memory limit (open for stored lines)
+# Very long lines exceed the memory limit (partly fixed)
 
 **Found by** a developer (a model), with `max_line_bytes` raised from its default of 1 MiB.
 
@@ -29,11 +29,12 @@ and at 227 to 258 MiB in four runs since. The cost is that a search decompresses
 No reservation can cover the rest. At its upload, a merge holds its input and its output, 67 MiB for that line, and a node of 256 MiB
 grants publishing less than the size of the line. The codecs and the upload would have to stream it.
 
-**Fix for new lines.** `max_line_bytes` was not checked against the memory. A node now rejects an entry whose line exceeds 1/256 of its
+**Fix for new lines.** `max_line_bytes` was not checked against the memory. A node now rejects an entry whose line exceeds 1/64 of its
 `--memory-limit`, or that exceeds this by 64 KiB with its metadata. The check is on the push, since a setting outlasts a change of the memory, and a
 refused configuration would stop an upgrade. It never truncates, so a resend through a node with more memory stores no second version of a line.
 
-The ratio is that of the default line to the smallest node. The earlier advice, 1/64, was too high when the clients query different lines:
+The first version had 1/256, which stays within the limit. But the documents of b4d8a7ee allow 1/64, and agents drop a rejected line, so that ratio lowered a
+documented limit and would have lost lines in an upgrade. With 1/64, clients that query different lines can still exceed the memory:
 
 | Memory | Line | Clients | Highest peak of three nodes |
 | --- | --- | --- | --- |
@@ -42,10 +43,10 @@ The ratio is that of the default line to the smallest node. The earlier advice, 
 | 256 MiB | 1 MiB | 150 | 206 MiB |
 | 1 GiB | 4 MiB | 150 | 820 MiB |
 
-**Cost.** A raised `max_line_bytes` needs 256 times as much memory. OTLP rejects a line between the two limits, where it used to store it.
+**Cost.** A raised `max_line_bytes` needs 64 times as much memory. OTLP rejects a line between the two limits, where it used to store it.
 
-**Open.** A longer line that an earlier release or a node with more memory has stored is still published and returned, with all its copies.
+**Open.** Lines between 1/256 and 1/64 of the memory, as in the table. A longer line that an earlier release or a node with more memory has stored is still published and returned, with all its copies.
 
 **Tests.** `TestLineThatDoesNotFitTheMemoryIsRejected` and `TestEntryBeyondTheNodeLimitIsRejectedAndChangesNoOtherIdentity`.
-For stored lines, `TestPublicationOfAVeryLongLineIsReserved` and `TestQueryForAVeryLongLineAllocatesLessThanTheMemoryLimit` are expected to fail.
+`TestPublicationOfAVeryLongLineIsReserved` and `TestQueryForAVeryLongLineAllocatesLessThanTheMemoryLimit` are expected to fail.
 The second counts allocations, 16 times the line, and not the peak.
