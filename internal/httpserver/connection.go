@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -34,7 +35,8 @@ type connection struct {
 	head          headCounter
 	// lastProgress and writeStart are readings of getUptime. writeStart is 0 outside Write.
 	lastProgress, writeStart atomic.Int64
-	// inputStart is the reading of getUptime at the first data since the last Write, or 0.
+	// inputStart is the reading of getUptime at the first data since the last Write, or 0. Empty lines do not count: a client
+	// may send one after a body, long before its next request (RFC 9112, section 2.2).
 	inputStart atomic.Int64
 	// isReading is true during Read.
 	isReading atomic.Bool
@@ -90,7 +92,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Socket.Read(buffer)
 	c.isReading.Store(false)
 	c.readBytes.Add(int64(count))
-	if count > 0 && c.inputStart.Load() == 0 {
+	if count > 0 && c.inputStart.Load() == 0 && len(bytes.TrimLeft(buffer[:count], "\r\n")) > 0 {
 		c.inputStart.Store(int64(getUptime()))
 	}
 	c.updateHead(func(head *headCounter) { head.readBytes += int64(count) })

@@ -253,3 +253,35 @@ func TestRequestDoesNotArriveWithItsTLSHandshake(t *testing.T) {
 		t.Errorf("the arrival precedes the sending of the request by %s", lead)
 	}
 }
+
+func TestRequestDoesNotArriveWithAPrecedingEmptyLine(t *testing.T) {
+	t.Parallel()
+	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: 1 << 30, Logger: discardLogger})
+	require.NoError(t, err)
+	arrivals := make(chan time.Time, 2)
+	go func() {
+		_ = Serve(t.Context(), listener, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			arrival, _ := GetRequestTimes(request.Context())
+			arrivals <- arrival
+		}), discardLogger)
+	}()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	const request, idleDuration = "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 0\r\n\r\n", 100 * time.Millisecond
+	_, err = io.WriteString(socket, request)
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	require.NoError(t, err)
+	response.Body.Close()
+	<-arrivals
+	_, err = io.WriteString(socket, "\r\n")
+	require.NoError(t, err)
+	time.Sleep(idleDuration)
+	sendTime := time.Now()
+	_, err = io.WriteString(socket, request)
+	require.NoError(t, err)
+	if lead := sendTime.Sub(<-arrivals); lead > idleDuration/2 {
+		t.Errorf("the arrival precedes the sending of the request by %s", lead)
+	}
+}
