@@ -81,6 +81,13 @@ func NewLaterSettings(backup, later *Registry, isSameCluster, isDescendant bool)
 			return nil, fmt.Errorf("it is older than the backup: for tenant %q, %w", tenant, err)
 		}
 	}
+	for tenant, lifecycle := range s.later.selectLifecycles(func(DeleteRequest) bool { return true }) {
+		for _, request := range lifecycle.DeleteRequests {
+			if s.backup.hasRecordedChange(tenant, canceledSettingPrefix+request.ID) && s.backup.getLifecycle(tenant).findRequest(request.ID) < 0 {
+				return nil, fmt.Errorf("it is older than the backup: for tenant %q, it lacks the cancellation of delete request %s", tenant, request.ID)
+			}
+		}
+	}
 	return s, nil
 }
 

@@ -164,3 +164,21 @@ func TestRestoreAndRepairKeepTheRecordOfACancellation(t *testing.T) {
 		checkEqual(t, 0, len(readRegistry(t, source).GetLifecycle("acme").DeleteRequests))
 	}
 }
+
+func TestLaterSettingsMustLackARequestThatTheBackupHasCanceled(t *testing.T) {
+	objects := buckettest.NewMemory()
+	original := newTestStore(t, objects, "")
+	id := addRequest(t, original, "acme", `{a="1"}`)
+	branch := NewRegistry(copySettings(t, objects))
+	requireNoError(t, original.CancelDeleteRequest(t.Context(), "acme", id, requestTime, false))
+	backup := readRegistry(t, objects)
+	for branch.GetVersion() < backup.GetVersion() {
+		createToken(t, branch)
+	}
+	_, err := NewLaterSettings(backup, branch, false, true)
+	require.ErrorContains(t, err, "lacks the cancellation of delete request "+id)
+
+	addRequest(t, original, "acme", `{a="1"}`)
+	_, err = NewLaterSettings(backup, original.Registry, true, false)
+	requireNoError(t, err)
+}
