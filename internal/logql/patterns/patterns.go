@@ -12,10 +12,10 @@ import (
 
 const (
 	placeholder = "<_>"
-	// One placeholder stands for the text after maxWordCount words, after the first line break, or from longDelimiterBytes
-	// consecutive delimiters on.
-	maxWordCount       = 48
-	longDelimiterBytes = 128
+	// One placeholder stands for the text after maxWordCount words, after the first line break, or after maxDelimiterBytes
+	// consecutive delimiters.
+	maxWordCount      = 48
+	maxDelimiterBytes = 128
 	// maxConstantBytes bounds the words of a pattern. A word that exceeds the remainder becomes a placeholder.
 	maxConstantBytes = 1024
 	// One in wordsPerDifference words of a line may differ from its pattern.
@@ -23,8 +23,8 @@ const (
 	// delimiterCharacters is the content of a character class.
 	delimiterCharacters = `\s=:,;"'(){}\[\]|&?`
 	wordExpression      = `[^` + delimiterCharacters + `]+`
-	// furtherLinesExpression begins with delimiters that have a line break, or with longDelimiterBytes of them.
-	furtherLinesExpression = `(?:[` + delimiterCharacters + `]*\n|[` + delimiterCharacters + `]{128})[\s\S]*`
+	// furtherLinesExpression begins with delimiters that have a line break.
+	furtherLinesExpression = `[` + delimiterCharacters + `]*\n[\s\S]*`
 )
 
 var (
@@ -53,9 +53,11 @@ type wordExtent uint8
 
 const (
 	extentWord wordExtent = iota
-	// extentFurtherLines adds everything after the first line break or long delimiter.
+	// extentFurtherLines adds everything after the first line break.
 	extentFurtherLines
 	extentAnyText
+	// extentLongDelimiter is any text after the first maxDelimiterBytes of a delimiter.
+	extentLongDelimiter
 )
 
 // FormatRegexp returns a regular expression that matches the lines so far. Unlike in String, a placeholder stands for one word, so
@@ -65,6 +67,8 @@ func (p *Pattern) FormatRegexp() string {
 	for index, word := range p.words {
 		expression := regexp.QuoteMeta(word)
 		switch isLast := index == len(p.words)-1; {
+		case isLast && p.extent == extentLongDelimiter:
+			expression = `[\s\S]+`
 		case isLast && p.extent == extentAnyText:
 			expression = wordExpression + `[\s\S]*`
 		case isLast && p.extent == extentFurtherLines && index == 0 && p.delimiters[0] == "":
@@ -144,14 +148,16 @@ func splitLine(line string) *Pattern {
 	result, freeBytes := &Pattern{extent: extentWord}, maxConstantBytes
 	for {
 		delimiter, rest := cutRun(line, true)
-		switch isLong := len(delimiter) >= longDelimiterBytes; {
+		switch isLong := len(delimiter) > maxDelimiterBytes; {
 		case rest == "" && !isLong:
 			result.delimiters = append(result.delimiters, delimiter)
 			return result
 		case len(result.words) == maxWordCount:
 			return result.extendLastWord(extentAnyText)
-		case isLong || strings.Contains(delimiter, "\n"):
+		case strings.Contains(delimiter[:min(len(delimiter), maxDelimiterBytes)], "\n"):
 			return result.extendLastWord(extentFurtherLines)
+		case isLong:
+			return &Pattern{append(result.delimiters, delimiter[:maxDelimiterBytes], ""), append(result.words, placeholder), extentLongDelimiter}
 		}
 		var word string
 		if word, line = cutRun(rest, false); len(word) > freeBytes || variablePattern.MatchString(word) {

@@ -22,6 +22,7 @@ func FuzzPatternMatchesItsLines(f *testing.F) {
 	f.Add("a b c d e\nf", "a b c d e")
 	f.Add(strings.Repeat("a ", maxWordCount+1), "a "+strings.Repeat("日", maxConstantBytes))
 	f.Add("", "\n a")
+	f.Add("7"+strings.Repeat("=", maxDelimiterBytes+1), "8"+strings.Repeat("=", maxDelimiterBytes)+"a")
 	f.Fuzz(func(t *testing.T, first, second string) {
 		set := Set{}
 		for line, pattern := range map[string]*Pattern{first: set.AddLine(first), second: set.AddLine(second)} {
@@ -101,6 +102,24 @@ func TestRegexpSelectsItsOwnLinesAndNoLineOfAnUnrelatedPattern(t *testing.T) {
 				isRelated := slices.Equal(pattern.delimiters[:len(pattern.words)], other.delimiters[:len(other.words)])
 				if isMatch := expression.MatchString(line); isMatch && !isRelated || !isMatch && other == pattern {
 					t.Fatalf("seed %d: the match of the pattern %.200q with %.200q, of the pattern %.200q, is %t", seed, pattern, line, other, isMatch)
+				}
+			}
+		}
+	}
+}
+
+func TestRegexpOfALongDelimiterMatchesNoLineWithoutIt(t *testing.T) {
+	banner := strings.Repeat("=", 132)
+	for _, header := range []string{"", "[main] ", "[main] step"} {
+		for _, line := range []string{header + banner, header + banner + "\n", header + banner + " summary"} {
+			pattern := Set{}.AddLine(line)
+			expression := regexp.MustCompile(pattern.FormatRegexp())
+			if !expression.MatchString(line) || !expression.MatchString(pattern.String()) {
+				t.Errorf("expected %s to match %q and %q", expression, line, pattern)
+			}
+			for _, message := range []string{"Killed", "panic:\n\tnil map", "request failed"} {
+				if expression.MatchString(header + message) {
+					t.Errorf("the expression %s of %q matches %q", expression, line, header+message)
 				}
 			}
 		}

@@ -25,3 +25,6 @@ That expression now requires a long word, or a long run of delimiters (`TestRege
 A third tester found the same after any header, such as a timestamp. The cause of both was that a pattern ended after 1,024 bytes of its line, with a placeholder for any text.
 Now the length of a word never ends a pattern: a long word is one placeholder, like a word with a digit. A run of 128 delimiters ends it as a line break does.
 **Cost.** The first 48 words of a sampled line are scanned whatever their length. **Test.** `TestRegexpSelectsItsOwnLinesAndNoLineOfAnUnrelatedPattern`, which failed without the fix.
+
+A fourth tester found a regression of that fix: a line of 132 `=` had the pattern `<_>`, so its Exclude hid every line of one word. A long delimiter shared its expression with a line break.
+Now its first 128 bytes stay in the pattern. **Test.** `TestRegexpOfALongDelimiterMatchesNoLineWithoutIt`, which failed without the fix.
