@@ -86,6 +86,8 @@ type testCluster struct {
 	queryDelays sync.Map
 	// hasDamagedSettings makes canReadBucket false.
 	hasDamagedSettings atomic.Bool
+	// hasCutLink keeps the first two candidates from reaching each other.
+	hasCutLink atomic.Bool
 
 	mutex         sync.Mutex
 	notifications map[string][]receivedNotification
@@ -268,7 +270,8 @@ func (n *testNode) isReachable() bool {
 func (n *testNode) connect(ctx context.Context, peer model.Peer) *Ruler {
 	n.waitWhilePaused()
 	other := n.cluster.nodes[slices.IndexFunc(n.cluster.nodes, func(node *testNode) bool { return node.id == peer.ID })]
-	if other.isReachable() && n.isReachable() {
+	isCut := n.cluster.hasCutLink.Load() && n != n.cluster.nodes[2] && other != n.cluster.nodes[2]
+	if other.isReachable() && n.isReachable() && !isCut {
 		return other.ruler.Load()
 	}
 	wait.Sleep(ctx, callTimeout)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -65,7 +66,9 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 // evaluateAlertingRules advances state to evaluationTime, unless ctx ends. `for` counts only the time that queries have covered.
 func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, evaluationTime time.Time, outcomes []ruleOutcome) {
 	next, evaluatedSince, hasFailedQuery := groupAlerts{}, map[string]time.Time{}, false
-	backfillBudget := g.group.getInterval()
+	// unresolved is the alerts of state, and those that have fired in a backfill.
+	backfillBudgets, unresolved := g.divideBackfillBudget(evaluationTime), groupAlerts{}
+	maps.Copy(unresolved, g.state.alerts)
 	for index, key := range g.ruleKeys {
 		rule := rules[index]
 		if rule.Alert == "" || ctx.Err() != nil {
@@ -77,25 +80,28 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 			// The duration of a failed query covers no time, and does not show that the group is overloaded.
 			unevaluatedDuration = max(evaluationTime.Sub(g.state.time)-g.group.getInterval(), 0)
 		}
-		previous, backfillTime := g.state.alerts[key].delayPending(unevaluatedDuration), time.Now()
-		previous = g.backfillRule(ctx, rule, index, previous, g.state.time.Add(unevaluatedDuration), evaluationTime, backfillBudget)
-		backfillBudget -= time.Since(backfillTime)
+		previous, fired := g.backfillRule(ctx, rule, index, g.state.alerts[key].delayPending(unevaluatedDuration),
+			g.state.time.Add(unevaluatedDuration), evaluationTime, backfillBudgets[index])
 		alerts, outcome := g.evaluateAlertingRule(ctx, rule, previous, evaluationTime)
 		g.successCounts[index]++
 		g.ruleDurations[index] = [2]time.Duration{outcome.duration, g.ruleDurations[index][0]}
 		if outcomes[index] = outcome; outcome.err != nil && !errors.Is(outcome.err, errSeriesLimit) {
 			g.successCounts[index] = 0
-			alerts = g.state.alerts[key].delayPending(evaluationTime.Sub(g.state.time))
+			alerts, fired = g.state.alerts[key].delayPending(evaluationTime.Sub(g.state.time)), nil
 		} else if hasSucceeded && unevaluatedDuration == 0 {
 			evaluatedSince[key] = since
 		} else {
 			evaluatedSince[key] = evaluationTime
+		}
+		if fired != nil {
+			unresolved[key] = fired
 		}
 		if hasFailedQuery = hasFailedQuery || outcome.isQueryError; len(alerts) > 0 {
 			next[key] = alerts
 		}
 	}
 	if ctx.Err() == nil {
+		g.state.alerts = unresolved
 		g.setAlerts(next, evaluationTime)
 		g.state.evaluatedSince, g.state.hasFailedQuery = evaluatedSince, hasFailedQuery
 		if hasFailedQuery {
@@ -107,26 +113,54 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 	}
 }
 
+// divideBackfillBudget divides one interval among the rules with pending alerts, by their index. Each gets an equal share of what
+// the faster ones do not need.
+func (g *groupRunner) divideBackfillBudget(evaluationTime time.Time) map[int]time.Duration {
+	interval := g.group.getInterval()
+	var indexes []int
+	for index, key := range g.ruleKeys {
+		if g.state.alerts[key].hasPending() && slices.Min(g.ruleDurations[index][:]) <= interval {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(g.ruleDurations[a][0], g.ruleDurations[b][0]) })
+	budgets, remainder, skippedCount := map[int]time.Duration{}, interval, max(evaluationTime.Sub(g.state.time)/interval-1, 0)
+	for rank, index := range indexes {
+		budgets[index] = remainder / time.Duration(len(indexes)-rank)
+		remainder -= min(budgets[index], skippedCount*g.ruleDurations[index][0])
+	}
+	return budgets
+}
+
 // backfillRule returns alerts, which are as of coveredTime, as of the interval before evaluationTime. An overloaded group has skipped
 // the evaluations in between. A rule that is itself slower than the interval counts its own duration toward `for`. Any other one performs
-// them while it has pending alerts, for up to budget. The remaining time does not count.
+// them for up to budget. The remaining time does not count. fired is the initial alerts and each one that has fired since, or nil
+// if no evaluation was performed.
 func (g *groupRunner) backfillRule(ctx context.Context, rule Rule, index int, alerts alertSet, coveredTime, evaluationTime time.Time,
 	budget time.Duration,
-) alertSet {
+) (_, fired alertSet) {
 	interval, deadline := g.group.getInterval(), time.Now().Add(budget)
 	endTime := evaluationTime.Add(-interval)
 	if duration := slices.Min(g.ruleDurations[index][:]); duration > interval {
-		return alerts.delayPending(endTime.Sub(coveredTime) - duration)
+		return alerts.delayPending(endTime.Sub(coveredTime) - duration), nil
 	}
-	for coveredTime.Before(endTime) && alerts.hasPending() && time.Now().Before(deadline) {
+	for coveredTime.Before(endTime) && time.Now().Before(deadline) && fired.measureBytes() <= maxTenantAlertBytes {
 		skippedTime := g.getFollowingTime(coveredTime)
 		next, outcome := g.evaluateAlertingRule(ctx, rule, alerts, skippedTime)
 		if outcome.err != nil {
 			break
 		}
+		if fired == nil {
+			fired = maps.Clone(alerts)
+		}
+		for labels, alert := range next {
+			if alert.State == stateFiring {
+				fired[labels] = alert
+			}
+		}
 		alerts, coveredTime = next, skippedTime
 	}
-	return alerts.delayPending(endTime.Sub(coveredTime))
+	return alerts.delayPending(endTime.Sub(coveredTime)), fired
 }
 
 // evaluateAlertingRule returns no alerts with an error.

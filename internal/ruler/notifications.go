@@ -126,8 +126,13 @@ func omitFiringAlerts(resolutions map[string]resolution, group groupAlerts) {
 
 // mustHoldResolutions reports whether state comes from another node, and another group has yet to reach the time of that adoption.
 // An alert may fire there without this node knowing it. After maxCatchUpDelay, that group has at least loaded its alerts.
+// A held resolution outlasts a handback only in a copy, so none is held before copyFeature.
 func (s *alertSender) mustHoldResolutions(state *groupState) bool {
-	if len(state.resolutions) == 0 || s.config.Clock.Now().Sub(state.adoptionTime).Abs() >= maxCatchUpDelay {
+	if len(state.resolutions) == 0 || s.config.Clock.Now().Sub(state.adoptionTime).Abs() >= maxCatchUpDelay || !s.canFetchCopies() {
+		return false
+	}
+	// Two evaluators that cannot reach each other adopt each other's alerts continually.
+	if s.isHoldingResolutions && time.Since(s.holdTime) >= maxCatchUpDelay {
 		return false
 	}
 	for id, other := range s.getGroups() {
@@ -143,6 +148,9 @@ func (s *alertSender) mustHoldResolutions(state *groupState) bool {
 func (s *alertSender) listNotifications(state *groupState) (notifications []notification, isReplay bool) {
 	resolutions := maps.Clone(state.resolutions)
 	omitFiringAlerts(resolutions, state.alerts)
+	if !s.isHoldingResolutions {
+		s.holdTime = time.Now()
+	}
 	s.isHoldingResolutions = s.mustHoldResolutions(state)
 	for _, other := range s.getGroups() {
 		published := other.published.Load()
@@ -181,6 +189,8 @@ type alertSender struct {
 	sendTime   time.Time
 	// isHoldingResolutions is set if the last delivery has omitted them because of mustHoldResolutions.
 	isHoldingResolutions bool
+	// holdTime is when isHoldingResolutions was last false before a delivery.
+	holdTime time.Time
 	// hasRestarted is set if the current delivery has already discarded a confirmed state.
 	hasRestarted bool
 	// isCopyCurrent is set if another evaluator has answered during the last getConfirmedState.

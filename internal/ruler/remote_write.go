@@ -47,16 +47,16 @@ func (g *groupRunner) evaluateRecordingRules(ctx context.Context, rules []Rule, 
 		if key := hash + strconv.Itoa(counts[hash]); g.isRecorded[key] {
 			outcomes[index] = g.evaluateRule(ctx, rule, evaluationTime, func([]logql.Series, func()) error { return nil })
 		} else {
-			outcomes[index] = g.evaluateRecordingRule(ctx, rule, evaluationTime)
-			g.isRecorded[key] = outcomes[index].err == nil
+			outcomes[index], g.isRecorded[key] = g.evaluateRecordingRule(ctx, rule, evaluationTime)
 		}
 	}
 }
 
-// evaluateRecordingRule queues the samples for each receiver.
-func (g *groupRunner) evaluateRecordingRule(ctx context.Context, rule Rule, evaluationTime time.Time) ruleOutcome {
-	failureCount := new(atomic.Int64)
-	outcome := g.evaluateRule(ctx, rule, evaluationTime, func(series []logql.Series, _ func()) error {
+// evaluateRecordingRule queues the samples for each receiver. isRecorded is false after an error, or without series.
+func (g *groupRunner) evaluateRecordingRule(ctx context.Context, rule Rule, evaluationTime time.Time) (outcome ruleOutcome, isRecorded bool) {
+	failureCount, hasSeries := new(atomic.Int64), false
+	outcome = g.evaluateRule(ctx, rule, evaluationTime, func(series []logql.Series, _ func()) error {
+		hasSeries = len(series) > 0
 		endpoints := g.getRemoteWriteURLs(g.tenant)
 		if len(endpoints) == 0 {
 			return errNoRemoteWrite
@@ -79,7 +79,7 @@ func (g *groupRunner) evaluateRecordingRule(ctx context.Context, rule Rule, eval
 		return nil
 	})
 	outcome.failedRequestCount = failureCount
-	return outcome
+	return outcome, hasSeries && outcome.err == nil
 }
 
 func (g *groupRunner) queueSamples(ctx context.Context, endpoint *url.URL, request *sampleRequest) {

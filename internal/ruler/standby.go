@@ -386,8 +386,13 @@ func (t *tenantRunner) fetchOwnCopy(ctx context.Context) {
 	t.fetchCopies(ctx, tenantsByPeer, t.getGroups() == nil, copyConfirmationTimeout)
 }
 
+func (r *Ruler) canFetchCopies() bool {
+	current := r.config.Rings.Current()
+	return current != nil && current.GetClusterVersion() >= copyFeature.Version
+}
+
 func (r *Ruler) fetchCopies(ctx context.Context, tenantsByPeer map[model.Peer][]string, includesHeld bool, timeout time.Duration) {
-	if current := r.config.Rings.Current(); current == nil || current.GetClusterVersion() < copyFeature.Version {
+	if !r.canFetchCopies() {
 		return
 	}
 	peers := slices.Collect(maps.Keys(tenantsByPeer))

@@ -10,6 +10,6 @@
 evaluations, for up to one interval in each evaluation of the group. Time that remains does not count. Only not counting it would have delayed
 every alert beside a slow rule, and still missed a short absence.
 
-**Cost.** An evaluation of an overloaded group takes up to an interval and one query longer. If many fast rules together overload a group, their alerts can fire later than `for`.
+**Cost.** An evaluation of an overloaded group takes up to an interval longer, and one query for each rule with pending alerts. If many fast rules together overload a group, their alerts can fire later than `for`.
 
 **Tests.** `TestSlowRuleDoesNotChangeWhenTheOtherAlertsOfItsGroupFire`, which failed without the fix.

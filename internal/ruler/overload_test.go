@@ -1,0 +1,102 @@
+package ruler
+
+import (
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	prometheusmodel "github.com/prometheus/common/model"
+
+	"ringlog/internal/require"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
+)
+
+func TestAlertThatFiresOnlyInSkippedEvaluationsIsSent(t *testing.T) {
+	const podCount, presentSeconds = 14, 13
+	var startSeconds atomic.Int64
+	// The pod "flapping" is always pending, or absent for 1 s.
+	runCluster(t, func(instant time.Time) (pods []string) {
+		for pod := range int64(podCount) {
+			if age := instant.Unix() - startSeconds.Load() - pod; age >= 0 && age < presentSeconds {
+				pods = append(pods, strconv.FormatInt(pod, 10))
+			}
+		}
+		return append(pods, "flapping"+strconv.FormatInt(instant.Unix()/5, 10))
+	}, func(c *testCluster) {
+		startSeconds.Store(time.Now().Unix() + 60)
+		group := newGroupWithInterval(time.Second)
+		group.Rules[0].For = prometheusmodel.Duration(10 * time.Second)
+		group.Rules = append(group.Rules, Rule{Alert: "B", Expression: timeoutExpression})
+		c.setQueryDelay(timeoutExpression, 6*time.Second)
+		c.storeGroup(group)
+		time.Sleep(3 * time.Minute)
+		for pod := range podCount {
+			require.Equal(c.t, []bool{true, false}, c.listStates(strconv.Itoa(pod)))
+		}
+	})
+}
+
+func TestPendingAlertsOfSlowerRulesDoNotDelayAFastRule(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newGroupWithInterval(time.Second)
+		group.Rules[0].For = prometheusmodel.Duration(time.Minute)
+		slower := slices.Repeat([]Rule{{Alert: "B", Expression: "1", For: prometheusmodel.Duration(time.Hour)}}, 4)
+		group.Rules = slices.Concat(slower, group.Rules, []Rule{{Alert: "C", Expression: timeoutExpression}})
+		c.setQueryDelay("1", 300*time.Millisecond)
+		c.setQueryDelay(timeoutExpression, 5*time.Second)
+		c.storeGroup(group)
+		time.Sleep(2 * time.Minute)
+		c.requireUnexpiredAlert("a")
+	})
+}
+
+func TestCorrectedRecordingRuleWithoutEarlierSeriesSendsItsSampleAtOnce(t *testing.T) {
+	runCluster(t, func(time.Time) []string { return nil }, func(c *testCluster) {
+		group := newGroupWithInterval(maxInterval)
+		for _, expression := range []string{"pods", "7"} {
+			group.Rules = []Rule{{Record: "lines", Expression: expression}}
+			c.storeGroup(group)
+			time.Sleep(10 * time.Second)
+		}
+		require.Equal(c.t, []float64{7}, c.getSamples(getSchedule(group).getEvaluationTime(time.Now())))
+	})
+}
+
+func TestHandbackAtClusterVersion1KeepsAResolutionWhileAnotherGroupHangs(t *testing.T) {
+	var endTime atomic.Pointer[time.Time]
+	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
+		c.stopNodes()
+		members := ringtest.NewNodes(3)
+		c.rings = ring.NewStaticProvider(ringtest.Modify(c.t, ringtest.NewRing(c.t, members), func(state *ring.State) { state.ClusterVersion = 1 }))
+		c.startNodes()
+		c.setQueryDelay("1", 5*time.Minute)
+		c.storeGroup(Group{Name: "slow", Rules: []Rule{{Alert: "B", Expression: "1"}}})
+		c.storeGroup(newGroupWithInterval(time.Second))
+		time.Sleep(time.Minute)
+		c.nodes[0].stop()
+		endTime.Store(new(time.Now()))
+		time.Sleep(7 * time.Second)
+		c.nodes[0].start()
+		time.Sleep(time.Minute)
+		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
+	})
+}
+
+func TestTwoEvaluatorsSendAResolutionWhileAnotherGroupIsSlow(t *testing.T) {
+	var endTime atomic.Pointer[time.Time]
+	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
+		c.hasCutLink.Store(true)
+		c.setQueryDelay("1", 25*time.Second)
+		c.storeGroup(Group{Name: "slow", Interval: prometheusmodel.Duration(10 * time.Second), Rules: []Rule{{Alert: "B", Expression: "1"}}})
+		group := newGroupWithInterval(time.Second)
+		group.Rules = append(group.Rules, Rule{Alert: "C", Expression: "2", For: prometheusmodel.Duration(time.Hour)})
+		c.storeGroup(group)
+		time.Sleep(time.Minute)
+		endTime.Store(new(time.Now()))
+		time.Sleep(maxDeliveryDelay)
+		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
+	})
+}
