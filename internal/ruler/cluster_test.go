@@ -86,6 +86,8 @@ type testCluster struct {
 	queryDelays sync.Map
 	// hasDamagedSettings makes canReadBucket false.
 	hasDamagedSettings atomic.Bool
+	// isBucketRefusing makes a request fail at once during bucketLoss.
+	isBucketRefusing atomic.Bool
 	// hasCutLink keeps the first two candidates from reaching each other.
 	hasCutLink atomic.Bool
 
@@ -209,12 +211,15 @@ func (n *testNode) ensureCurrent(context.Context) error {
 	return nil
 }
 
-// sendRequest hangs during fault.
+// sendRequest hangs during fault, unless isBucketRefusing is set.
 func (n *testNode) sendRequest(ctx context.Context, fault *faultSwitch) error {
 	n.waitWhilePaused()
 	time.Sleep(requestLatency)
 	if latency := time.Duration(n.cluster.bucketLatency.Load()); latency > 0 {
 		wait.Sleep(ctx, latency)
+	}
+	if fault.isOn.Load() && n.cluster.isBucketRefusing.Load() {
+		return errCutOff
 	}
 	return fault.waitUntilOff(ctx)
 }

@@ -59,8 +59,8 @@ type groupRunner struct {
 	stop func()
 }
 
-// groupResources is what the runner of a group's next version takes over. It belongs to the goroutine of run, except for store and
-// sentTimes.
+// groupResources is what the runner of a group's next version takes over. It belongs to the goroutine of run, except for store,
+// sentTimes and sentStartTimes.
 type groupResources struct {
 	store                                     *alertStore
 	state                                     groupState
@@ -73,6 +73,8 @@ type groupResources struct {
 	unpublishedDuration time.Duration
 	// sentTimes holds, by the URL of an Alertmanager, the time.Time of the last state that it has received.
 	sentTimes sync.Map
+	// sentStartTimes holds, by the text of its labels, the StartsAt of each firing or resolved alert that this node has sent as firing.
+	sentStartTimes sync.Map
 }
 
 func (t *tenantRunner) newGroupResources(id groupID) *groupResources {

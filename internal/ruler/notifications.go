@@ -46,6 +46,8 @@ type resolution struct {
 	notification
 	// NeedsReplay is set if the evaluator of a copy has yet to send the alert as firing.
 	NeedsReplay bool `json:"needs_replay,omitempty"`
+	// WasSent is set if the evaluator of a copy has sent the alert as firing.
+	WasSent bool `json:"was_sent,omitempty"`
 	// isCopied is set for a resolution from another node, which is replayed only with NeedsReplay.
 	isCopied  bool
 	size      int
@@ -78,6 +80,9 @@ func (g *groupRunner) advanceResolutions(previous, alerts groupAlerts, stateTime
 	resolutions, size := map[string]resolution{}, 0
 	maxBytes := g.resolutionMemory.size + g.resolutionMemory.account.getFreeBytes()
 	add := func(labels string, item resolution) {
+		if item.StartsAt.Equal(g.state.copiedStartTimes[labels]) {
+			item.isCopied, item.NeedsReplay = true, false
+		}
 		if _, exists := resolutions[labels]; !exists && size+item.size <= maxBytes && time.Now().Before(item.expiresAt) {
 			resolutions[labels], size = item, size+item.size
 		}
@@ -145,7 +150,9 @@ func (s *alertSender) mustHoldResolutions(state *groupState) bool {
 
 // listNotifications omits each resolution whose labels fire again, in any group: Alertmanager knows an alert only by its labels.
 // It turns each unsent resolution into a firing alert, since Alertmanager ignores an alert that it receives only as resolved.
-func (s *alertSender) listNotifications(state *groupState) (notifications []notification, isReplay bool) {
+// startTimes has the StartsAt of each firing one, by the text of its labels.
+func (s *alertSender) listNotifications(state *groupState) (notifications []notification, startTimes map[string]time.Time, isReplay bool) {
+	startTimes = map[string]time.Time{}
 	resolutions := maps.Clone(state.resolutions)
 	omitFiringAlerts(resolutions, state.alerts)
 	if !s.isHoldingResolutions {
@@ -162,9 +169,9 @@ func (s *alertSender) listNotifications(state *groupState) (notifications []noti
 			omitFiringAlerts(resolutions, other.last.Load().alerts)
 		}
 	}
-	for _, item := range resolutions {
+	for labels, item := range resolutions {
 		if item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) && !s.isOutdated(state) {
-			item.EndsAt, isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), true
+			item.EndsAt, startTimes[labels], isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), item.StartsAt, true
 		} else if s.isHoldingResolutions {
 			continue
 		}
@@ -172,13 +179,28 @@ func (s *alertSender) listNotifications(state *groupState) (notifications []noti
 	}
 	endTime := s.config.Clock.Now().Add(s.getAlertLifetime()).UTC()
 	for index, key := range s.ruleKeys {
-		for _, alert := range state.alerts[key] {
+		for labels, alert := range state.alerts[key] {
 			if alert.State == stateFiring {
-				notifications = append(notifications, s.newNotification(s.group.Rules[index], alert, state.time, endTime))
+				item := s.newNotification(s.group.Rules[index], alert, state.time, endTime)
+				notifications, startTimes[labels] = append(notifications, item), item.StartsAt
 			}
 		}
 	}
-	return notifications, isReplay
+	return notifications, startTimes, isReplay
+}
+
+// recordFiringAlerts adds startTimes, from a delivery of state, to sentStartTimes. It removes the alerts that precede state and are not in it.
+func (g *groupRunner) recordFiringAlerts(state *groupState, startTimes map[string]time.Time) {
+	for labels, startTime := range startTimes {
+		g.sentStartTimes.Store(labels, startTime)
+	}
+	for key, value := range g.sentStartTimes.Range {
+		labels, _ := key.(string)
+		startTime, _ := value.(time.Time)
+		if _, isResolved := state.resolutions[labels]; !isResolved && startTimes[labels].IsZero() && !startTime.After(state.time) {
+			g.sentStartTimes.Delete(key)
+		}
+	}
 }
 
 // alertSender sends the latest state of a group to one Alertmanager. It has no queue, which would deliver old states.
@@ -232,7 +254,7 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	}
 	sendTime := time.Now()
 	s.sentDigest = 0
-	notifications, isReplay := s.listNotifications(state)
+	notifications, startTimes, isReplay := s.listNotifications(state)
 	for batch := range slices.Chunk(notifications, notificationBatchSize) {
 		body, err := json.Marshal(batch)
 		if err == nil {
@@ -242,6 +264,7 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
+	s.recordFiringAlerts(state, startTimes)
 	if !state.predecessorTime.After(s.getSentTime()) {
 		s.store.sentTime.Store(new(state.time))
 	}
@@ -316,11 +339,18 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 	hasReadStore := false
 	if state.isUnverified || isOld || mayHaveRecovered {
 		hasReadStore = s.store.detectChange(ctx, changeDetectionTimeout) == nil
+		if !hasReadStore {
+			// Another evaluator may have sent the result of an evaluation that has ended during that wait.
+			state = s.published.Load()
+		}
 	}
 	// Without the bucket, followCopies looks for later rules.
 	mayLackEdit := s.isAwaitingRules.Load() && s.config.CanReadBucket()
 	if isOld || state.mayLackUnsavedAlerts() || mayLackEdit || s.hasReplayAfter(state, time.Time{}) {
-		s.fetchOwnCopy(ctx)
+		// A restart would wait for the bucket again. Each of two evaluators could then outdate every delivery of the other by its copy.
+		if s.fetchOwnCopy(ctx); s.store.isUnreachable.Load() && s.isOutdated(state) {
+			state = s.waitForCurrentState(ctx)
+		}
 	}
 	s.isCopyCurrent = s.isCopyConfirmedSince(s.tenant, checkTime)
 	switch {
@@ -335,6 +365,16 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 		return nil, errNotEvaluating
 	}
 	return state, nil
+}
+
+// waitForCurrentState returns the published state once it is not outdated, or after copyConfirmationTimeout.
+func (s *alertSender) waitForCurrentState(ctx context.Context) *groupState {
+	for deadline := time.Now().Add(copyConfirmationTimeout); ; {
+		state := s.published.Load()
+		if state.changeCount == s.store.changeCount.Load() || time.Now().After(deadline) || !wait.Sleep(ctx, savePollInterval) {
+			return state
+		}
+	}
 }
 
 // isAwaitingSuccessor holds for up to takeoverTimeout after an outage if all queries of state have failed: a successor that this node

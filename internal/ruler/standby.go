@@ -139,17 +139,22 @@ func (t *tenantRunner) hasUnsentAlerts() bool {
 	return false
 }
 
-// markUnsentResolutions returns the resolutions of evaluated, with NeedsReplay set in those that no Alertmanager has received as firing.
-func (g *groupRunner) markUnsentResolutions(evaluated *evaluatedAlerts) (resolutions map[string]resolution, unsentCount uint64) {
+// markUnsentResolutions returns the resolutions of evaluated, with NeedsReplay and WasSent set. digest counts both.
+func (g *groupRunner) markUnsentResolutions(evaluated *evaluatedAlerts) (resolutions map[string]resolution, digest uint64) {
 	latestSentTime := g.getLatestSentTime()
 	resolutions = maps.Clone(evaluated.resolutions)
 	for labels, item := range resolutions {
 		if item.NeedsReplay = item.isUnsent(evaluated.Time, evaluated.predecessorTime, latestSentTime, false); item.NeedsReplay {
-			unsentCount++
+			digest++
+		}
+		value, _ := g.sentStartTimes.Load(labels)
+		startTime, _ := value.(time.Time)
+		if item.WasSent = startTime.Equal(item.StartsAt); item.WasSent {
+			digest += 1 << 16
 		}
 		resolutions[labels] = item
 	}
-	return resolutions, unsentCount
+	return resolutions, digest
 }
 
 // serveCopies returns a copy of the tenants of request that this node evaluates.
@@ -181,12 +186,12 @@ func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAd
 			return encoded, false
 		}
 		sentTime := *runner.store.sentTime.Load()
-		resolutions, unsentCount := runner.markUnsentResolutions(evaluated)
+		resolutions, markDigest := runner.markUnsentResolutions(evaluated)
 		groups[runner] = groupCopy{
 			Namespace: runner.id.namespace, Alerts: evaluated.storedAlerts, SentTime: sentTime, InitialETag: evaluated.initialETag,
 			Resolutions: resolutions,
 		}
-		encoded.Digest += xxh3.HashStringSeed(runner.store.key, runner.store.writerID^runner.text.digest.Lo^evaluated.digest^uint64(sentTime.Unix())<<32^unsentCount)
+		encoded.Digest += xxh3.HashStringSeed(runner.store.key, runner.store.writerID^runner.text.digest.Lo^evaluated.digest^uint64(sentTime.Unix())<<32^markDigest)
 	}
 	if encoded.Digest == knownDigest || !mayAddData {
 		return encoded, encoded.Digest == knownDigest
@@ -481,7 +486,11 @@ func (g *groupRunner) adoptCopy(copied *groupCopy) {
 // an alert without sending it.
 func (g *groupRunner) adoptResolutions(copied *groupCopy) {
 	resolutions, now := map[string]resolution{}, g.config.Clock.Now()
+	g.state.copiedStartTimes = map[string]time.Time{}
 	for labels, item := range copied.Resolutions {
+		if item.WasSent {
+			g.state.copiedStartTimes[labels] = item.StartsAt
+		}
 		if !item.EndsAt.After(g.state.time) {
 			item.isCopied, item.size = true, Alert{Labels: item.Labels, Annotations: item.Annotations}.measureBytes()
 			item.expiresAt = time.Now().Add(item.EndsAt.Sub(now) + g.getAlertLifetime() + resendInterval)

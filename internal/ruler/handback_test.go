@@ -1,0 +1,83 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ringlog/internal/knownbug"
+	"ringlog/internal/wait"
+)
+
+func TestHandbackInAnOutageSendsNoAlertAsFiringAfterItsResolution(t *testing.T) {
+	const interval = 2 * time.Second
+	for offset := time.Duration(0); offset < 6*time.Second; offset += 390 * time.Millisecond {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(instant time.Time) []string { return []string{instant.Format(time.TimeOnly)} }, func(c *testCluster) {
+				group := newGroupWithInterval(interval)
+				c.isBucketRefusing.Store(true)
+				c.storeGroup(group)
+				time.Sleep(6 * time.Second)
+				c.setOutage(true)
+				// The duration of a refused request varies with its retries.
+				random := rand.New(rand.NewPCG(uint64(offset), 0))
+				defer startTask(c.t.Context(), func(ctx context.Context) {
+					for wait.Sleep(ctx, 100*time.Millisecond) {
+						c.bucketLatency.Store(random.Int64N(int64(changeDetectionTimeout)))
+					}
+				})()
+				time.Sleep(10 * time.Second)
+				instant := getSchedule(group).getFollowingTime(time.Now())
+				c.nodes[0].pause.set(true)
+				pauseTime := time.Now()
+				time.Sleep(10*time.Second + offset)
+				c.nodes[0].pause.set(false)
+				time.Sleep(time.Minute)
+				for ; time.Since(instant) > maxDeliveryDelay; instant = instant.Add(interval) {
+					pod := instant.Format(time.TimeOnly)
+					// The Alertmanagers of a tenant are replicas, so one that has the alert suffices.
+					isSent := slices.ContainsFunc(c.listNotifications("second.invalid"), func(item receivedNotification) bool {
+						return item.Labels["pod"] == pod && item.isFiring()
+					})
+					states := c.listStates(pod)
+					if index := slices.Index(states, true); index < 0 && !isSent || index >= 0 && slices.Contains(states[index+1:], true) {
+						c.t.Errorf("the states of the alert of the evaluation %s after the pause are %v", instant.Sub(pauseTime).Round(time.Second), states)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTakeoverReplaysAnAlertThatItsPredecessorHasStoredButNotSent(t *testing.T) {
+	var startSeconds atomic.Int64
+	runCluster(t, func(instant time.Time) []string {
+		if age := instant.Unix() - startSeconds.Load(); age >= 0 && age < 4 {
+			return []string{"a"}
+		}
+		return nil
+	}, func(c *testCluster) {
+		startSeconds.Store(time.Now().Unix() + 20)
+		c.storeGroup(newGroupWithInterval(time.Second))
+		setHung := func(isOn bool) {
+			c.hungReceivers["first.invalid"].set(isOn)
+			c.hungReceivers["second.invalid"].set(isOn)
+		}
+		setHung(true)
+		time.Sleep(22500 * time.Millisecond)
+		c.nodes[0].stop()
+		setHung(false)
+		time.Sleep(maxDeliveryDelay)
+		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", func() error {
+			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
+				return fmt.Errorf("the states of the alert are %v, expected firing and resolved", states)
+			}
+			return nil
+		})
+	})
+}
