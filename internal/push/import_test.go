@@ -1,8 +1,10 @@
 package push
 
 import (
+	"fmt"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
@@ -19,6 +21,18 @@ func TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie(t *testing.T)
 	leading, following := mustDecode(t, newImportRequest(second, first))[0], mustDecode(t, newImportRequest(first, second))[1]
 	leading.Position = following.Position
 	checkEqual(t, leading, following)
+}
+
+func TestIdentityOfAnImportedEntryIsIndependentOfTheFilterOfItsExport(t *testing.T) {
+	omitted := inputEntry{testTime + 1, "started", pairs{model.DetectedLevelLabel: "info"}}
+	selected := inputEntry{testTime + 1, "declined", pairs{model.DetectedLevelLabel: "error"}}
+	alone, tied := mustDecode(t, newImportRequest(selected))[0], mustDecode(t, newImportRequest(selected, omitted))[0]
+	knownbug.Expect(t, "Concurrent imports of exports with different filters can repeat a line", func() error {
+		if alone.Origin != tied.Origin || alone.Occurrence != tied.Occurrence {
+			return fmt.Errorf("the entry is %+v alone, and %+v in a tie", alone, tied)
+		}
+		return nil
+	})
 }
 
 func TestImportedEntryWithADistinctFineTimestampHasTheIdentityOfAnAgentsEntry(t *testing.T) {

@@ -190,10 +190,16 @@ func (s *Service) DeclarePartitionLost(ctx context.Context, id model.PartitionID
 	if err != nil {
 		return err
 	}
+	partition, _ := view.GetPartition(id)
 	if slices.ContainsFunc(view.Partitions, func(partition PartitionStatus) bool { return partition.ID == id && partition.HasQuorum }) {
+		for _, node := range view.Nodes {
+			if rank := partition.GetRank(node.ID); rank >= 0 && !node.Reachable && !partition.Lost[rank] {
+				return status.Errorf(status.Conflict, "partition %d has a quorum, so it is not lost. Its unreachable node %q may have the records "+
+					"that the others cannot read: start it, or accept their loss with 'ringlog admin declare-lost --node %s'", id, node.ID, node.ID)
+			}
+		}
 		return status.Errorf(status.Conflict, "partition %d has a quorum, so it is not lost", id)
 	}
-	partition, _ := view.GetPartition(id)
 	var reachableNodes []model.NodeID
 	for _, node := range view.Nodes {
 		if node.Reachable || partition.GetRank(node.ID) >= 0 && s.isRunning(ctx, node.Node, view.State.Nodes) {

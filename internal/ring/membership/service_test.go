@@ -260,6 +260,16 @@ func TestDeclareLostReplacesPartitionsWithoutQuorum(t *testing.T) {
 	}
 }
 
+func TestRefusedPartitionLossNamesTheCommandForAnAbsentReplica(t *testing.T) {
+	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
+	holder, others := c.splitByController(nodes)
+	others[0].stop()
+	waitUntil(t, "the refusal names the stopped node", func() bool {
+		err := holder.DeclarePartitionLost(t.Context(), 1)
+		return err != nil && strings.Contains(err.Error(), "declare-lost --node "+string(others[0].node.ID))
+	})
+}
+
 func TestRunningNodeThatRefusesPollsIsNotDeclaredLost(t *testing.T) {
 	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
 	holder, others := c.splitByController(nodes)
