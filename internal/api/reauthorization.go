@@ -77,7 +77,7 @@ func (a *Access) checkOwnerAtArrival(request *http.Request, tenantID string) err
 	if _, credential, _ := getCredential(request); credential != "" || a.CheckOwnerUnchangedSince == nil {
 		return nil
 	}
-	if arrival, _ := httpserver.GetRequestTimes(request.Context()); time.Since(arrival) > maxCatchUpDelay {
+	if arrival := httpserver.GetEarliestArrival(request.Context()); time.Since(arrival) > maxCatchUpDelay {
 		return a.CheckOwnerUnchangedSince(tenantID, arrival)
 	}
 	return nil

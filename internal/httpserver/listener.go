@@ -67,6 +67,7 @@ type limitedListener struct {
 	isClientWaiting, isClosed                atomic.Bool
 	// headConfirmationTime is the uptime at which the latest full wait of waitForHeadBudget began.
 	headConfirmationTime atomic.Int64
+	pauses               pauseMonitor
 
 	mutex                       sync.Mutex
 	connections                 map[*connection]struct{}
@@ -89,6 +90,8 @@ func Listen(config ListenConfig) (net.Listener, error) {
 		getFileLimit: getFileLimit, connections: map[*connection]struct{}{}, tenantWeights: map[string]int64{},
 		addUnreservedBytes: config.AddUnreservedBytes, connectionBytes: cleartextConnectionBytes, writeError: config.WriteError,
 	}
+	listener.pauses.lastProbe = getUptime()
+	go listener.pauses.runProbes(listener.isClosed.Load)
 	if config.CertificateFile == "" && config.KeyFile == "" {
 		return listener, nil
 	}

@@ -54,6 +54,16 @@ func GetRequestTimes(ctx context.Context) (arrival, start time.Time) {
 	return processStart.Add(arrivalUptime), processStart.Add(state.start)
 }
 
+// GetEarliestArrival is the arrival of GetRequestTimes, unless the request of ctx may have waited in a pause of the process. It is then
+// the start of that pause, which can precede the sending of the request.
+func GetEarliestArrival(ctx context.Context) time.Time {
+	arrival, _ := GetRequestTimes(ctx)
+	if state, isTracked := ctx.Value(requestKey{}).(*trackedRequest); isTracked {
+		return processStart.Add(state.connection.listener.pauses.getEarliestArrival(arrival.Sub(processStart), getUptime()))
+	}
+	return arrival
+}
+
 // trackRequests applies the limits of a limitedListener to the requests on its connections.
 func trackRequests(handler http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
