@@ -55,7 +55,7 @@ const UnboundedEnd = math.MaxInt64
 // ExpiryArrivalMargin covers the lag of a node's corrected clock behind those that assign arrivals.
 const ExpiryArrivalMargin = 5 * time.Second
 
-// MaxExpiries bounds the expiries that are kept for a tenant. It exceeds the number of its retentions.
+// MaxExpiries bounds the expiries in the manifest of a tenant. It exceeds the number of its retentions.
 const MaxExpiries = 64
 
 // AllStreamsQuery is the Deletion.Query that selects every entry.

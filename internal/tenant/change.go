@@ -51,11 +51,16 @@ func (c *registryContent) isNewTenant(tenant string) bool {
 }
 
 // applyChange is idempotent. After an error, t is unchanged.
-func (t *transaction) applyChange(c *change) error {
+func (t *transaction) applyChange(c *change, now time.Time) error {
 	for tenant, overrides := range c.Overrides {
 		previous := t.getOverrides(tenant)
 		if err := t.checkUnchangedSince(c.BaseVersion, tenant, previous.listDifferentKeys(previous.Merge(overrides))...); err != nil {
 			return err
+		}
+		if previous.Merge(overrides).StreamRetention != previous.StreamRetention {
+			if err := t.checkDeletionLimit(tenant, now); err != nil {
+				return err
+			}
 		}
 	}
 	if len(c.Overrides) > 0 {

@@ -104,7 +104,7 @@ func (q *changeQueue) commitGroup() error {
 		completeGroup()
 		for _, member := range group.members {
 			if member.refusal = context.Cause(member.ctx); member.refusal == nil {
-				member.refusal = t.applyChange(member.change)
+				member.refusal = t.applyChange(member.change, q.registry.getCurrentTime())
 			}
 		}
 		t.keepsReplacedPages = len(group.members) > 1

@@ -74,7 +74,7 @@ func (c *Committer) CheckOverrides(ctx context.Context, sections Sections, isCon
 	if err != nil {
 		return err
 	}
-	return (&transaction{registryContent: *c.config.Registry.content.Load()}).applyChange(prepared)
+	return (&transaction{registryContent: *c.config.Registry.content.Load()}).applyChange(prepared, c.config.Registry.getCurrentTime())
 }
 
 func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConfirmed bool) (*change, error) {

@@ -22,6 +22,9 @@ import (
 // the manifests, and check their cutoffs (expiry_check.go); and commit the change, if that hold is still in place.
 
 const (
+	// maxExpiryDeletions is the count of a tenant's deletions from which unused ones are removed, or else new stream retentions are
+	// refused. No deletion is omitted for it, so the count can exceed it.
+	maxExpiryDeletions = 512
 	// expiryHoldTimeout is the time after which a hold counts as abandoned. Removing one early only makes its change start again.
 	expiryHoldTimeout = 10 * time.Minute
 	// An expiry reads the settings up to holdPollCount more times for the end of a hold, with delays within these bounds.
@@ -70,10 +73,28 @@ func (e *expiredEntries) appendDeletion(added model.Deletion) {
 		return
 	}
 	added.ArrivalEnd = max(added.ArrivalEnd, e.Deletions.GetLastArrivalEnd()+1)
-	// The identity of stored entries may depend on each earlier deletion, so only removeUnusedDeletions makes room.
-	if kept := omitReplacedDeletions(e.Deletions, added); len(kept) < model.MaxExpiries {
-		e.Deletions, e.Unchecked = append(kept, added), nil
+	e.Deletions, e.Unchecked = append(omitReplacedDeletions(e.Deletions, added), added), nil
+}
+
+// getMinAcceptedTimestamp returns the timestamp before which a push of tenant is rejected at now, whatever its stream.
+func (c *registryContent) getMinAcceptedTimestamp(tenant string, now time.Time) int64 {
+	return now.Add(-c.getRetentionPolicy(tenant).getLongestPeriod()).UnixNano()
+}
+
+// checkDeletionLimit fails if removeUnusedDeletions must keep maxExpiryDeletions of tenant. Each list of stream retentions can add a
+// deletion for each of its rules.
+func (c *registryContent) checkDeletionLimit(tenant string, now time.Time) error {
+	minAccepted, keptCount := c.getMinAcceptedTimestamp(tenant, now), 0
+	for _, deletion := range c.getExpiredEntries(tenant).Deletions {
+		if deletion.TimeRange.Max >= minAccepted {
+			keptCount++
+		}
 	}
+	if keptCount < maxExpiryDeletions {
+		return nil
+	}
+	return status.Errorf(status.Conflict, "tenant %q has %d records of lines that expired under earlier rules, and the limit is %d; until its longest "+
+		"retention has passed the oldest of those lines, retention_stream can only be kept or unset", tenant, keptCount, maxExpiryDeletions)
 }
 
 // omitReplacedDeletions returns a copy of deletions without those that one of added contains.

@@ -12,6 +12,7 @@ import (
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 )
 
 // expiryStore is a Store whose tenant "acme" has a retention of one hour, and a manifest with expiries.
@@ -218,6 +219,22 @@ func TestLongerRetentionKeepsTheArrivalEndOfADeletionForLateCopies(t *testing.T)
 	}
 }
 
+// fillDeletions stores maxExpiryDeletions deletions, and returns them with a further one.
+func (s *expiryStore) fillDeletions(t *testing.T) model.Deletions {
+	t.Helper()
+	deletions := model.Deletions{newExpiryDeletion(100, lengtheningTime)}
+	for index := range maxExpiryDeletions {
+		deletion := newExpiryDeletion(100, int64(lengtheningTime+1+index))
+		deletion.Query = fmt.Sprintf(`{app="%d"}`, index)
+		deletions = append(deletions, deletion)
+	}
+	for _, deletion := range deletions[:maxExpiryDeletions] {
+		s.expiries = append(s.expiries, model.Expiry{Deletion: deletion, SettingsVersion: s.GetVersion()})
+	}
+	s.lengthenAndCheck(t, deletions[:maxExpiryDeletions]...)
+	return deletions
+}
+
 func TestLimitOnDeletionsRemovesNoneWithStoredEntries(t *testing.T) {
 	s, hasStoredEntries := newExpiryStore(t), map[string]bool{}
 	s.StoredEntries.FindHarmlessCutoff = func(_ context.Context, _ string, deletion model.Deletion) (int64, error) {
@@ -226,31 +243,67 @@ func TestLimitOnDeletionsRemovesNoneWithStoredEntries(t *testing.T) {
 		}
 		return deletion.TimeRange.Max, nil
 	}
-	deletions := model.Deletions{newExpiryDeletion(100, lengtheningTime)}
-	for index := range model.MaxExpiries + 1 {
-		deletion := newExpiryDeletion(100, int64(lengtheningTime+1+index))
-		deletion.Query = fmt.Sprintf(`{app="%d"}`, index)
-		deletions = append(deletions, deletion)
+	expected := s.fillDeletions(t)[:maxExpiryDeletions]
+	// addDeletion lengthens the retention after an expiry of query, and expects the removal of the elements at removedIndexes.
+	addDeletion := func(query string, now time.Time, removedIndexes ...int) {
+		t.Helper()
+		s.getTime = func() time.Time { return now }
+		added := newExpiryDeletion(100, max(now.UnixMicro(), expected.GetLastArrivalEnd()+1))
+		added.Query = query
+		for _, index := range slices.Backward(removedIndexes) {
+			expected = slices.Delete(expected, index, index+1)
+		}
+		expected = append(expected, added)
+		s.recordExpiry(added)
+		s.lengthenAndCheck(t, expected...)
 	}
-	for _, deletion := range deletions[:model.MaxExpiries] {
-		s.expiries = append(s.expiries, model.Expiry{Deletion: deletion, SettingsVersion: s.GetVersion()})
-	}
-	s.lengthenAndCheck(t, deletions[:model.MaxExpiries]...)
+	withinRetention, afterRetention := time.UnixMicro(lengtheningTime), time.UnixMicro(lengtheningTime).Add(24*time.Hour)
 
+	// No later deletion of all streams hides the late copies yet.
+	addDeletion(`{new="1"}`, afterRetention)
+	addDeletion(model.AllStreamsQuery, withinRetention, 0)
 	// A push into any range may be in progress until the retention has passed it.
-	s.recordExpiry(deletions[model.MaxExpiries])
-	s.lengthenAndCheck(t, deletions[:model.MaxExpiries]...)
+	addDeletion(`{new="2"}`, withinRetention)
 
-	s.getTime = func() time.Time { return time.UnixMicro(lengtheningTime).Add(24 * time.Hour) }
-	deletions[model.MaxExpiries].ArrivalEnd = s.getTime().UnixMicro()
-	hasStoredEntries[deletions[1].Query] = true
-	s.recordExpiry(deletions[model.MaxExpiries])
-	expected := slices.Concat(deletions[:2], deletions[3:model.MaxExpiries+1])
-	s.lengthenAndCheck(t, expected...)
+	hasStoredEntries[expected[0].Query] = true
+	addDeletion(`{new="3"}`, afterRetention, 1, 2, 3)
 
 	for _, deletion := range expected {
 		hasStoredEntries[deletion.Query] = true
 	}
-	s.recordExpiry(deletions[model.MaxExpiries+1])
-	s.lengthenAndCheck(t, expected...)
+	addDeletion(`{new="4"}`, afterRetention)
+}
+
+func TestRepairAtTheLimitOnDeletionsOmitsNone(t *testing.T) {
+	s := newExpiryStore(t)
+	deletions := s.fillDeletions(t)
+	s.recordExpiry(deletions[maxExpiryDeletions])
+	requireNoError(t, s.update(t.Context(), func(t *transaction) error {
+		t.addUncheckedDeletions("acme", s.expiries, deletions[maxExpiryDeletions:])
+		return nil
+	}))
+	requireNoError(t, s.finishUncheckedDeletions(t.Context()))
+	checkEqual(t, len(deletions), len(s.GetDeletions("acme", time.Now)))
+}
+
+func TestLimitOnDeletionsRefusesOnlyNewStreamRetentions(t *testing.T) {
+	s := newExpiryStore(t)
+	rules, err := ParseAssignments([]string{"retention_stream=" + testRules})
+	requireNoError(t, err)
+	committer := NewCommitter(newTestCommitterConfig(s.Registry))
+	setOverrides := func(overrides Overrides, retention time.Duration) error {
+		overrides.Retention = Duration(retention)
+		return committer.MergeOverrides(t.Context(), Sections{"acme": overrides}, true)
+	}
+	deletions := s.fillDeletions(t)
+	requireError(t, setOverrides(rules, time.Hour), status.Conflict, "retention_stream")
+	checkEqual(t, pendingFence{}, s.content.Load().root.Value.ExpiryHold)
+
+	s.getTime = func() time.Time { return time.UnixMicro(lengtheningTime).Add(365 * 24 * time.Hour) }
+	requireNoError(t, setOverrides(rules, time.Hour))
+
+	s.getTime = func() time.Time { return time.UnixMicro(lengtheningTime) }
+	requireNoError(t, setOverrides(rules, 2*time.Hour))
+	requireNoError(t, setAcmeRetention(s.Store, 2*time.Hour))
+	checkEqual(t, deletions[:maxExpiryDeletions], s.GetExpiryDeletions("acme"))
 }

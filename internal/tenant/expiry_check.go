@@ -91,20 +91,25 @@ func (r *Registry) checkExpiries(ctx context.Context, expiries map[string][]mode
 	return byTenant, r.removeUnusedDeletions(ctx, byTenant, findCutoff)
 }
 
-// removeUnusedDeletions makes room for added, by tenant, within model.MaxExpiries. It removes the oldest deletions in whose range no
-// entry is stored, and no push is accepted. It keeps those of all streams, one of which may hide the entries of a previous owner.
+// removeUnusedDeletions makes room for added, by tenant, within maxExpiryDeletions. It removes the oldest deletions in whose range no
+// entry is stored and no push is accepted, and whose late copies a later deletion of all streams hides. It keeps those of all streams,
+// one of which may hide the entries of a previous owner.
 func (r *Registry) removeUnusedDeletions(ctx context.Context, added map[string]model.Deletions,
 	findCutoff func(tenant string, deletion model.Deletion) (int64, error),
 ) error {
 	unusedArrivalEnds := map[string][]int64{}
 	for tenant := range added {
-		kept := omitReplacedDeletions(r.content.Load().getExpiredEntries(tenant).Deletions, added[tenant]...)
-		minAccepted := r.getTime().Add(-r.content.Load().getRetentionPolicy(tenant).getLongestPeriod()).UnixNano()
+		stored := r.content.Load().getExpiredEntries(tenant).Deletions
+		kept, allStreams := omitReplacedDeletions(stored, added[tenant]...), model.Deletion{Query: model.AllStreamsQuery}
+		minAccepted := r.content.Load().getMinAcceptedTimestamp(tenant, r.getTime())
 		for _, deletion := range kept {
-			if len(kept)+len(added[tenant])-len(unusedArrivalEnds[tenant]) <= model.MaxExpiries {
+			if len(kept)+len(added[tenant])-len(unusedArrivalEnds[tenant]) <= maxExpiryDeletions {
 				break
 			}
-			if deletion.TimeRange.Max >= minAccepted || deletion.HasSameSelectors(model.Deletion{Query: model.AllStreamsQuery}) {
+			isCovered := slices.ContainsFunc(stored, func(later model.Deletion) bool {
+				return later.HasSameSelectors(allStreams) && later.ArrivalEnd > deletion.ArrivalEnd && later.TimeRange.ContainsRange(deletion.TimeRange)
+			})
+			if !isCovered || deletion.TimeRange.Max >= minAccepted || deletion.HasSameSelectors(allStreams) {
 				continue
 			}
 			if cutoff, err := findCutoff(tenant, deletion); err == nil && cutoff == deletion.TimeRange.Max {

@@ -13,4 +13,7 @@ If that makes no room, the new deletion is omitted, which can only let a late co
 **Second find, by reading.** The first backfill into such a range could be pushed between that search and the commit, and its resend was then stored again. So a deletion
 is now removed only after the longest retention has passed its range, since pushes are then rejected. Until then, a tenant at the limit gets no new deletion.
 
+The omission was [a bug too](limit-on-expiries-returned-expired-lines.md), and is gone. An independent tester has since shown the second find on processes: 200 lines
+became 350 before that fix, and stayed 200 after it.
+
 **Test.** `TestLimitOnDeletionsRemovesNoneWithStoredEntries`.
