@@ -2,6 +2,8 @@ package test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -39,8 +41,17 @@ func TestNodeWithoutTheBucketAcceptsPushesAfterARingChange(t *testing.T) {
 	client.push(newStream(labels{"app": "a"}, time.Now(), "line"))
 }
 
-func TestNodeWithoutTheBucketIsUnreadyUntilItsLinkReturns(t *testing.T) {
+func TestNodeWithoutTheBucketIsUnreadyAndEvaluatesRulesUntilItsLinkReturns(t *testing.T) {
 	cluster, isFailing := startClusterWithProxiedNode(t)
+	const tenantCount = 16 // The node is the first candidate of some of them.
+	for index := range tenantCount {
+		cluster.getClient(t, 0, fmt.Sprint("tenant-", index)).send(http.MethodPost, lokiAPIPath+"rules/shop",
+			[]byte("name: g\ninterval: 1s\nrules: [{alert: A, expr: vector(1) > 1}]")).requireStatus(http.StatusAccepted)
+	}
+	countEvaluatedTenants := func(nodeIndex int) float64 { return cluster.getMetric(t, nodeIndex, "ringlog_ruler_tenants") }
+	waitUntil(t, "each tenant has one evaluator", func() bool {
+		return countEvaluatedTenants(3) > 0 && countEvaluatedTenants(0)+countEvaluatedTenants(1)+countEvaluatedTenants(2)+countEvaluatedTenants(3) == tenantCount
+	})
 	isFailing.Store(true)
 	hasOnlyUnreadyNode := func(id string) bool {
 		return !slices.ContainsFunc(cluster.getRing(t).Nodes, func(node membership.NodeStatus) bool {
@@ -48,6 +59,12 @@ func TestNodeWithoutTheBucketIsUnreadyUntilItsLinkReturns(t *testing.T) {
 		})
 	}
 	waitUntil(t, "only the node without the bucket is unready", func() bool { return hasOnlyUnreadyNode(cluster.Nodes[3].ID) })
+	// The ruler checks the readiness every 3 s.
+	countEvaluations := func() float64 {
+		return cluster.getMetric(t, 3, `ringlog_ruler_operations_total{operation="evaluate",outcome="ok"}`)
+	}
+	expectedCount := countEvaluations() + 5*max(countEvaluatedTenants(3), 1)
+	waitUntil(t, "the unready node has evaluated each rule 5 times", func() bool { return countEvaluations() >= expectedCount })
 	isFailing.Store(false)
 	waitUntil(t, "all nodes are ready", func() bool { return hasOnlyUnreadyNode("") })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,10 @@ const (
 	// peerBucketTimeout is far below ownBucketTimeout, so that a bucket that is slow for all nodes makes none of them unready.
 	peerBucketTimeout = 1500 * time.Millisecond
 	ownBucketTimeout  = 5 * time.Second
+	// Each peer must pass peerProbeCount consecutive probes, and the node must fail ownProbeCount concurrent ones. A bucket that fails
+	// a fraction of all requests hardly ever causes both.
+	peerProbeCount = 4
+	ownProbeCount  = 12
 	// absentProbeName names no object, so its read shows only whether the bucket answers.
 	absentProbeName = "ABSENT"
 )
@@ -32,8 +37,8 @@ func (s *services) watchBucketLink(ctx context.Context) error {
 		return err
 	}
 	for wait.Sleep(ctx, bucketLinkPollInterval) {
-		current := s.rings.Current()
-		isCut := current != nil && !s.tenants.CanReadBucket() && isBucketLinkCut(ctx, current, s.identity, probeBucket)
+		isCut := !s.tenants.CanReadBucket() &&
+			isBucketLinkCut(ctx, selectProbedNodes(s.listServingNodes(), s.identity, s.client.IsHealthy), s.identity, probeBucket)
 		if wasCut := s.readiness.lacksBucketLink.Swap(isCut); isCut && !wasCut && ctx.Err() == nil {
 			s.logger.Error("not ready", "reason", errNoBucketLink)
 		}
@@ -41,28 +46,68 @@ func (s *services) watchBucketLink(ctx context.Context) error {
 	return nil
 }
 
-// isBucketLinkCut reports whether a quorum of one partition can read the bucket, and self then cannot. Replicas are in different
-// zones, so one zone can become unready, but two do not leave all pushes to the third. The order of the probes keeps the end of
-// an outage from looking like a cut link.
-func isBucketLinkCut(ctx context.Context, current *ring.Ring, self ring.Node, probeBucket func(context.Context, ring.Node) error) bool {
-	canRead := func(node ring.Node, timeout time.Duration) bool {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return probeBucket(ctx, node) == nil
+// selectProbedNodes returns up to model.ReplicaCount nodes of members, in different zones if possible. They have the roles of self,
+// since a load balancer may have no other backends. Within a zone, a healthy node is preferred, and self comes last.
+func selectProbedNodes(members []ring.Node, self ring.Node, isHealthy func(model.Peer) bool) []ring.Node {
+	var healthy, unhealthy []ring.Node
+	offset := int(crc32.ChecksumIEEE([]byte(self.ID)) % uint32(max(len(members), 1)))
+	for _, node := range slices.Concat(members[offset:], members[:offset]) {
+		switch {
+		case node.ID == self.ID || node.Roles != self.Roles:
+		case isHealthy(node.GetPeer()):
+			healthy = append(healthy, node)
+		default:
+			unhealthy = append(unhealthy, node)
+		}
 	}
-	partitions := current.GetPlacementPartitions(current.GetWritePlacement())
-	if len(partitions) == 0 {
-		return false
+	var selected, others []ring.Node
+	for _, node := range slices.Concat(healthy, unhealthy, []ring.Node{self}) {
+		if slices.ContainsFunc(selected, func(earlier ring.Node) bool { return earlier.Zone == node.Zone }) {
+			others = append(others, node)
+		} else {
+			selected = append(selected, node)
+		}
 	}
+	selected = append(selected, others...)
+	return selected[:min(len(selected), model.ReplicaCount)]
+}
+
+// isBucketLinkCut reports whether a quorum of probedNodes, or the other one of two, can read the bucket, and self then cannot. One
+// zone can therefore become unready, but two do not leave all pushes to the third. The order of the probes keeps the end of an outage
+// from looking like a cut link.
+func isBucketLinkCut(ctx context.Context, probedNodes []ring.Node, self ring.Node, probeBucket func(context.Context, ring.Node) error) bool {
 	var readerCount atomic.Int64
 	var probes sync.WaitGroup
-	for _, id := range partitions[crc32.ChecksumIEEE([]byte(self.ID))%uint32(len(partitions))].Replicas {
+	for _, node := range probedNodes {
+		if node.ID == self.ID {
+			continue
+		}
 		probes.Go(func() {
-			if node, found := current.GetNode(id); found && id != self.ID && canRead(node, peerBucketTimeout) {
-				readerCount.Add(1)
+			for range peerProbeCount {
+				ctx, cancel := context.WithTimeout(ctx, peerBucketTimeout)
+				err := probeBucket(ctx, node)
+				if cancel(); err != nil {
+					return
+				}
+			}
+			readerCount.Add(1)
+		})
+	}
+	probes.Wait()
+	if count := int(readerCount.Load()); count == 0 || count < min(model.QuorumSize, len(probedNodes)-1) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, ownBucketTimeout)
+	defer cancel()
+	var canRead atomic.Bool
+	for range ownProbeCount {
+		probes.Go(func() {
+			if probeBucket(ctx, self) == nil {
+				canRead.Store(true)
+				cancel()
 			}
 		})
 	}
 	probes.Wait()
-	return readerCount.Load() >= model.QuorumSize && !canRead(self, ownBucketTimeout)
+	return !canRead.Load()
 }

@@ -2,10 +2,17 @@ package node
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/wait"
@@ -13,7 +20,6 @@ import (
 
 func TestOnlyAMinorityWithoutTheBucketIsUnready(t *testing.T) {
 	nodes := ringtest.NewNodes(9)
-	current := ringtest.NewRing(t, nodes)
 	for name, test := range map[string]struct {
 		// isStalled selects the nodes whose reads take stallDuration, if they begin within outageDuration.
 		isStalled                     func(ring.Node) bool
@@ -30,7 +36,7 @@ func TestOnlyAMinorityWithoutTheBucketIsUnready(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			for _, self := range nodes {
 				startTime := time.Now()
-				isCut := isBucketLinkCut(t.Context(), current, self, func(ctx context.Context, node ring.Node) error {
+				isCut := isBucketLinkCut(t.Context(), selectProbedNodes(nodes, self, func(model.Peer) bool { return true }), self, func(ctx context.Context, node ring.Node) error {
 					if test.isStalled(node) && time.Since(startTime) < test.outageDuration {
 						wait.Sleep(ctx, test.stallDuration)
 					}
@@ -41,5 +47,83 @@ func TestOnlyAMinorityWithoutTheBucketIsUnready(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+var errInjectedProbe = errors.New("injected probe failure")
+
+// detectCutLink runs one check of cutNodes[0]. Neither cutNodes nor deadNodes can read the bucket.
+func detectCutLink(t *testing.T, nodes, cutNodes, deadNodes []ring.Node) bool {
+	containsID := func(nodes []ring.Node, id model.NodeID) bool {
+		return slices.ContainsFunc(nodes, func(node ring.Node) bool { return node.ID == id })
+	}
+	probedNodes := selectProbedNodes(nodes, cutNodes[0], func(peer model.Peer) bool { return !containsID(deadNodes, peer.ID) })
+	return isBucketLinkCut(t.Context(), probedNodes, cutNodes[0], func(_ context.Context, node ring.Node) error {
+		if containsID(cutNodes, node.ID) || containsID(deadNodes, node.ID) {
+			return errInjectedProbe
+		}
+		return nil
+	})
+}
+
+func TestNodeWithoutTheBucketIsUnreadyOnlyIfNodesWithItsRolesRemain(t *testing.T) {
+	for distributorCount := 1; distributorCount <= 3; distributorCount++ {
+		nodes := ringtest.NewNodes(3 + distributorCount)
+		distributors := nodes[3:]
+		for index := range distributors {
+			distributors[index].Roles = ring.RoleDistributor
+		}
+		require.Equal(t, false, detectCutLink(t, nodes, distributors, nil))
+		require.Equal(t, distributorCount > 1, detectCutLink(t, nodes, distributors[:1], nil))
+	}
+}
+
+func TestNodeWithoutTheBucketIsUnreadyBesideADeadPeer(t *testing.T) {
+	for _, nodeCount := range []int{4, 6, 9} {
+		nodes := ringtest.NewNodes(nodeCount)
+		for _, self := range nodes {
+			for _, dead := range nodes {
+				hasOtherZones := slices.ContainsFunc(nodes, func(node ring.Node) bool {
+					return node.ID != self.ID && node.ID != dead.ID && (node.Zone == self.Zone || node.Zone == dead.Zone)
+				})
+				if dead.ID != self.ID && hasOtherZones && !detectCutLink(t, nodes, []ring.Node{self}, []ring.Node{dead}) {
+					t.Errorf("of %d nodes, %s is ready while %s is dead", nodeCount, self.ID, dead.ID)
+				}
+			}
+		}
+	}
+}
+
+func TestNodeWithoutTheBucketIsUnreadyBesideADeadPeerOfThreeNodes(t *testing.T) {
+	nodes := ringtest.NewNodes(3)
+	knownbug.Expect(t, "A node without the bucket can stay ready", func() error {
+		if !detectCutLink(t, nodes, nodes[:1], nodes[1:2]) {
+			return errors.New("the node is ready, although its live peer can read the bucket")
+		}
+		return nil
+	})
+}
+
+func TestBucketThatFailsAFractionOfAllRequestsMakesNoNodeUnready(t *testing.T) {
+	nodes := ringtest.NewNodes(3)
+	var mutex sync.Mutex
+	for _, failureRate := range []float64{0.05, 0.15, 0.33, 0.7, 0.85} {
+		for seed := range uint64(200) {
+			// One generator for each node makes the result independent of the order of the goroutines.
+			generators := map[model.NodeID]*rand.Rand{}
+			for index, node := range nodes {
+				generators[node.ID] = rand.New(rand.NewPCG(seed, uint64(index)))
+			}
+			if isBucketLinkCut(t.Context(), nodes, nodes[0], func(_ context.Context, node ring.Node) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if generators[node.ID].Float64() < failureRate {
+					return errInjectedProbe
+				}
+				return nil
+			}) {
+				t.Fatalf("a failure rate of %g makes a node unready", failureRate)
+			}
+		}
 	}
 }

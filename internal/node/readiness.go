@@ -53,16 +53,27 @@ func (s *services) CheckReadiness() error {
 	return cmp.Or(s.checkReadinessIgnoringSpeed(), s.loadMonitor.CheckOutlier())
 }
 
+// checkRulerReadiness ignores the link to the bucket. Rules on unflushed lines work without it, and the ruler has its own handover.
+func (s *services) checkRulerReadiness() error {
+	return cmp.Or(s.checkBaseReadiness(), s.loadMonitor.CheckOutlier())
+}
+
 func (s *services) checkReadinessIgnoringSpeed() error {
+	err := s.checkBaseReadiness()
+	if err == nil && s.readiness.lacksBucketLink.Load() {
+		return errNoBucketLink
+	}
+	return err
+}
+
+// checkBaseReadiness covers every cause but the node's speed and its link to the bucket.
+func (s *services) checkBaseReadiness() error {
 	// A wrong clock does not isolate the node: its replicas do not depend on it, and it needs its peers to recover.
 	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check(), s.tenants.CheckRetentionsRecorded()); err != nil {
 		return err
 	}
 	if s.readiness.lacksRequiredLink.Load() {
 		return errNoRequiredLink
-	}
-	if s.readiness.lacksBucketLink.Load() {
-		return errNoBucketLink
 	}
 	if err := s.readiness.startError.Load(); err != nil {
 		return *err

@@ -23,7 +23,7 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 		Destinations: n.config.RuleDestinations, GetLimits: s.tenants.GetLimits, NodeID: s.identity.ID, Bucket: s.bucket,
 		Rings: s.rings, Client: s.client, Clock: s.clock, Memory: s.memory, Scheduler: s.scheduler, CanReadBucket: s.tenants.CanReadBucket,
 		GetLifecycle: s.tenants.GetLifecycle, RefreshSettings: s.tenants.Refresh, EnsureCurrent: s.propagation.EnsureCurrent,
-		CheckReadiness: s.CheckReadiness, Query: s.runRuleQuery, RecordRulesVersion: s.recordRulesVersion,
+		CheckReadiness: s.checkRulerReadiness, Query: s.runRuleQuery, RecordRulesVersion: s.recordRulesVersion,
 		QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout), Logger: s.logger, Registerer: n.registry,
 	})
 }

@@ -26,7 +26,8 @@ that was committed before that ring was written, and it does not matter who has 
 later one. A process's first verification still needs the bucket, since it covers what an earlier process has acknowledged. That costs another RPC method. The tests are in
 `copied_ring_test.go`, and `TestConfirmedChangeHoldsUnderRandomFaults` passed 1,500 seeds.
 
-**It stayed ready, and failed each query that needs a manifest.** It is now unready once it has read no settings for 10 s, two replicas of one partition can read the bucket within 1.5 s,
-and its own read then fails or takes 5 s. An outage, or a cut of two zones, therefore makes no node unready. The probe is an RPC that every release has.
-The tests are `TestNodeWithoutTheBucketIsUnreadyUntilItsLinkReturns` and `TestOnlyAMinorityWithoutTheBucketIsUnready`. They replace a test that expected the node to answer through its peers,
-which would need a proxy for manifests and objects. Such queries still get 503 until the load balancer reacts, and beside a dead peer in a cluster of three. In an outage, each node causes up to three more reads every 2 s.
+**It stayed ready, and failed each query that needs a manifest.** It is now unready once it has read no settings for 10 s, two [selected peers](unreadiness-without-the-bucket-spread-too-far.md) can read the bucket within 1.5 s,
+and its own reads then fail or take 5 s. An outage, or a cut of two zones, therefore makes no node unready. The probe is an RPC that every release has.
+The tests are `TestNodeWithoutTheBucketIsUnreadyAndEvaluatesRulesUntilItsLinkReturns` and `TestOnlyAMinorityWithoutTheBucketIsUnready`. They replace a test that expected the node to answer through its peers,
+which would need a proxy for manifests and objects. Such queries still get 503 until the load balancer reacts, and beside a dead peer in a cluster of three, where the last node would get all pushes
+(`TestNodeWithoutTheBucketIsUnreadyBesideADeadPeerOfThreeNodes`, expected to fail). In an outage, each node causes up to three more reads every 2 s.
