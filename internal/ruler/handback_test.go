@@ -81,3 +81,21 @@ func TestTakeoverReplaysAnAlertThatItsPredecessorHasStoredButNotSent(t *testing.
 		})
 	})
 }
+
+func TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newGroupWithInterval(time.Hour)
+		group.Rules = []Rule{{Record: "lines", Expression: "1"}}
+		c.storeGroup(group)
+		evaluationTime := getSchedule(group).getFollowingTime(time.Now())
+		time.Sleep(time.Until(evaluationTime) + 2*catchUpWindow)
+		c.nodes[0].stop()
+		time.Sleep(maxDeliveryDelay)
+		knownbug.Expect(c.t, "A takeover repeats the latest sample of a recording rule", func() error {
+			if samples := c.getSamples(evaluationTime); len(samples) != 1 {
+				return fmt.Errorf("the samples at %s are %v, expected one", evaluationTime, samples)
+			}
+			return nil
+		})
+	})
+}

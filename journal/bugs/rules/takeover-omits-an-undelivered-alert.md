@@ -6,6 +6,7 @@
 
 **Cause.** `adoptAlerts` leaves every alert of the adopted state to the predecessor. Stored alerts do not say what was delivered.
 
-**Failed attempt.** Replaying each adopted alert that began after the copy's `SentTime` fixed this case, but sent an alert as firing after its resolution in 2 of 300 seeded runs.
+**Failed attempt.** Replaying each adopted alert that began after the copy's `SentTime` fixed this case, but sent an alert as firing after its resolution in 2 and 3 of 300 seeded runs.
+In the run that was traced, the copy was old, because its holder had been cut off. Untried: requiring that the copy itself shows the alert as firing and unsent.
 
 **Tests.** `TestTakeoverReplaysAnAlertThatItsPredecessorHasStoredButNotSent` is expected to fail.
