@@ -246,3 +246,24 @@ func TestFailedAttemptDoesNotCancelASlowPut(t *testing.T) {
 		require.Equal(t, []string{"first"}, readActions(t, log, ""))
 	})
 }
+
+func TestSaveBesideAStalledPutFollowsTheEndOfRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, objects, _ := newTestLog()
+		startTime := time.Now()
+		refusalEnd := startTime.Add(9 * firstHedgeDelay)
+		objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, apply func() error) error {
+			switch {
+			case time.Now().Equal(startTime):
+				<-ctx.Done()
+				return ctx.Err()
+			case time.Now().Before(refusalEnd):
+				return bucket.ErrRejected
+			}
+			return apply()
+		})
+		written := newBatches([]Entry{{Time: startTime, Action: "first"}}, batch{})[0]
+		require.NoError(t, written.writeEntries(t.Context(), objects))
+		require.Equal(t, true, time.Since(refusalEnd) <= firstHedgeDelay)
+	})
+}

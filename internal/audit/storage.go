@@ -56,7 +56,7 @@ func (b *batch) canAddEntry(added Entry) bool {
 	return size < maxExtendedBytes && added.Time.Sub(b.entries[0].Time) < saveInterval
 }
 
-// firstHedgeDelay is the time after which writeEntries starts a second attempt. It doubles for each further one.
+// firstHedgeDelay is the time after which writeEntries starts a second attempt. It doubles for each further one, until one fails.
 const firstHedgeDelay = 500 * time.Millisecond
 
 // writeEntries returns once an attempt has succeeded or found damage, or all have failed. It cancels none before, since the bucket may
@@ -86,6 +86,7 @@ func (b *batch) writeEntries(ctx context.Context, store bucket.Bucket) error {
 				*b = ended.written
 				return ended.err
 			}
+			startAttempt, delay = time.After(firstHedgeDelay), 2*firstHedgeDelay
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -5,6 +5,9 @@
 
 **Cause.** The first attempt that ended decided the save, also with an error.
 
-**Fix.** An error ends the save only if no other attempt is running, or if the object is damaged. It costs nothing.
+**Fix.** An error ends the save only if no other attempt is running, or if the object is damaged.
 
-**Test.** `TestFailedAttemptDoesNotCancelASlowPut`.
+**Later.** A second tester (a model) showed that the delay between attempts kept doubling beside a stalled one. After 4.5 s of refusals, `admin token create` took 2.8 s instead of 0.1 s.
+A failure now resets that delay, which costs up to two attempts a second during the refusals.
+
+**Tests.** `TestFailedAttemptDoesNotCancelASlowPut`, `TestSaveBesideAStalledPutFollowsTheEndOfRefusals`.
