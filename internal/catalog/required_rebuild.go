@@ -12,11 +12,21 @@ func (s *Store) RequireRebuild(ctx context.Context, tenant string) error {
 	return s.raiseMarkerAboveRoot(ctx, tenant, state)
 }
 
-// ReplaceCorruptMarker is RequireRebuild if the marker of tenant is corrupt and its root is corrupt or missing, and otherwise does
-// nothing. In that state, no document can record a deferral.
-func (s *Store) ReplaceCorruptMarker(ctx context.Context, tenant string) (isReplaced bool, _ error) {
+// NeedsMarkerReplacement reports whether the marker of tenant is corrupt and its root is corrupt or missing. In that state, no
+// document can record a deferral.
+func (s *Store) NeedsMarkerReplacement(ctx context.Context, tenant string) (bool, error) {
 	state, err := s.getRootDocument(tenant).ReadStoredState(ctx)
-	if err != nil || !state.IsMarkerCorrupt || state.Document.Version > 0 {
+	return err == nil && needsMarkerReplacement(state), err
+}
+
+func needsMarkerReplacement(state rootState) bool {
+	return state.IsMarkerCorrupt && state.Document.Version == 0
+}
+
+// ReplaceCorruptMarker is RequireRebuild if NeedsMarkerReplacement and then isConfirmed report true, and otherwise does nothing.
+func (s *Store) ReplaceCorruptMarker(ctx context.Context, tenant string, isConfirmed func() bool) (isReplaced bool, _ error) {
+	state, err := s.getRootDocument(tenant).ReadStoredState(ctx)
+	if err != nil || !needsMarkerReplacement(state) || !isConfirmed() {
 		return false, err
 	}
 	return true, s.raiseMarkerAboveRoot(ctx, tenant, state)

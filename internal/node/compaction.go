@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/block"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/placement"
@@ -71,6 +72,13 @@ func (s *services) registerCompactorMethods(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodRunMergePart, s.compactor.RunMergePart)
 	transport.HandleTyped(server, transport.MethodListOwnedTenants, s.compactor.ListTenantsOfOwner)
 	transport.HandleTyped(server, transport.MethodConfirmDamage, func(ctx context.Context, key string) (struct{}, error) {
+		if tenantID, isManifest := catalog.ParseManifestKey(key); isManifest {
+			isDamaged, err := s.catalog.NeedsMarkerReplacement(ctx, tenantID)
+			if err == nil && !isDamaged {
+				err = status.Errorf(status.Conflict, "object %s or its version marker is intact", key)
+			}
+			return struct{}{}, err
+		}
 		_, err := s.inspectObject(ctx, key)
 		return struct{}{}, err
 	})

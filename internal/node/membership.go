@@ -86,7 +86,7 @@ func (s *services) publishForController(ctx context.Context, publication control
 
 func (s *services) publishLevel0Objects(ctx context.Context, publication controller.Publication) error {
 	if publication.OnlyReplacesMarkers {
-		_, err := s.compactor.ReplaceCorruptMarkers(ctx)
+		_, err := s.compactor.ReplaceCorruptMarkers(ctx, s.confirmDamage)
 		return err
 	}
 	if publication.Partition == controller.AllPartitions {

@@ -270,7 +270,7 @@ func (t *term) startPublications() {
 func (t *term) runPublication(publication controller.Publication) error {
 	ctx := context.Background()
 	if publication.OnlyReplacesMarkers {
-		_, err := t.storage.ReplaceCorruptMarkers(ctx)
+		_, err := t.storage.ReplaceCorruptMarkers(ctx, nil)
 		return err
 	}
 	if t.world.policy.PackAge > 0 {

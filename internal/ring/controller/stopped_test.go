@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
@@ -153,4 +154,22 @@ func TestControllerOnlyReplacesMarkersForAnOverdueDrainThatFailsNoQuery(t *testi
 	if len(c.ledgers) != 1 {
 		t.Errorf("the controller has published for the partitions %v, expected only AllPartitions", c.ledgers)
 	}
+}
+
+// Running replicas cannot publish beside a corrupt ledger or level-0 section. Only the controller's publication for the partition can.
+func TestScaleDownFinishesBesideDamageThatOnlyARecoveryPasses(t *testing.T) {
+	c := startSettledCluster(t, 6)
+	c.editStatus = func(_ model.NodeID, status *ring.ReplicaStatus) {
+		if _, hasRecovered := c.ledgers[status.Partition]; !hasRecovered && status.Partition == 1 {
+			status.OldestPlacement = 1
+		}
+	}
+	c.editRing(func(state *ring.State) error { return state.RemoveNode(c.nodes[5].ID) })
+	c.runFor(5 * time.Minute)
+	knownbug.Expect(t, "A corrupt ledger or level-0 section stops a scale-down", func() error {
+		if len(c.ring.Placements) > 1 {
+			return errors.New("the earlier placement has not drained")
+		}
+		return nil
+	})
 }

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 )
@@ -40,6 +42,12 @@ func TestDamagedLevel0ObjectLeavesABackupOfTheOtherTenants(t *testing.T) {
 	requireErrorContains(t, err, "unpublished")
 	requireErrorContains(t, backups.restoreBackup(target.Client, RestoreOptions{}), "unpublished")
 	requireErrorIs(t, backups.restoreBackup(target.Client, RestoreOptions{AllowsDamage: true}), nil)
+	knownbug.Expect(t, "A restore with --allow-damage can omit lines without a failing query", func() error {
+		if manifest, err := openCatalog(target).ReadManifest(ctx, "acme"); err != nil || manifest.CheckCompleteness() != nil {
+			return nil //nolint:nilerr // The queries of the tenant fail, as expected.
+		}
+		return errors.New("the manifest lacks an entry, and counts as complete")
+	})
 	requireErrorIs(t, newTestSource(t, target).CompactAll(ctx, 0), nil)
 	requireEntryCount(t, target, 3)
 }

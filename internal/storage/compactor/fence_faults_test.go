@@ -64,6 +64,25 @@ func TestUnreadableManifestStopsNoWorkForOtherTenants(t *testing.T) {
 	}
 }
 
+func TestMarkerIsReplacedOnlyAfterAConfirmationOfItsDamage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rootKey := catalog.ManifestKey(damagedTenant)
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
+		f.corruptObject(rootKey, 5)
+		f.corruptObject("versions/"+rootKey, 5)
+		_ = f.newCompactor().Publish(t.Context(), f.flushTenants(1, 2)) // It stores the deferred section, and cannot record it.
+		for _, confirmationError := range []error{errors.New("another node reads no damage"), nil} {
+			hasReplaced, err := f.flusher.ReplaceCorruptMarkers(t.Context(), func(context.Context, string) error { return confirmationError })
+			requireNoError(t, err)
+			isDamaged, err := f.flusher.store.NeedsMarkerReplacement(t.Context(), damagedTenant)
+			requireNoError(t, err)
+			if hasReplaced != (confirmationError == nil) || isDamaged == hasReplaced {
+				t.Fatalf("after the confirmation error %v, hasReplaced is %t and isDamaged is %t", confirmationError, hasReplaced, isDamaged)
+			}
+		}
+	})
+}
+
 func TestCorruptRootAndMarkerDelayOnlyTheirTenantInARecovery(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		rootKey := catalog.ManifestKey(damagedTenant)

@@ -83,7 +83,7 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 	if publishError == nil {
 		return nil
 	}
-	hasDeferred, err := r.ReplaceCorruptMarkers(ctx)
+	hasDeferred, err := r.ReplaceCorruptMarkers(ctx, nil)
 	if err != nil {
 		return errors.Join(publishError, err)
 	}
@@ -107,10 +107,20 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 
 // ReplaceCorruptMarkers lets the tenants whose deferrals could not be recorded wait for a rebuild, so that the others need not.
 // Only a recovery or an overdue ring change does so: elsewhere, nothing waits for the unpublished objects.
-func (r *Repairer) ReplaceCorruptMarkers(ctx context.Context) (hasReplaced bool, _ error) {
+// confirmDamage, if not nil, gets the key of the manifest, and prevents the replacement with an error.
+func (r *Repairer) ReplaceCorruptMarkers(ctx context.Context, confirmDamage func(context.Context, string) error) (hasReplaced bool, _ error) {
 	tenants, err := r.store.ListDeferredTenants(ctx)
 	for _, tenant := range tenants {
-		isReplaced, replaceError := r.store.ReplaceCorruptMarker(ctx, tenant)
+		isReplaced, replaceError := r.store.ReplaceCorruptMarker(ctx, tenant, func() bool {
+			if confirmDamage == nil {
+				return true
+			}
+			confirmationError := confirmDamage(ctx, catalog.ManifestKey(tenant))
+			if confirmationError != nil {
+				r.config.Logger.Warn("a version marker is kept, since its damage is unconfirmed", "tenant", tenant, "error", confirmationError)
+			}
+			return confirmationError == nil
+		})
 		if isReplaced && replaceError == nil {
 			r.config.Logger.Warn("a corrupt version marker was replaced, and its manifest needs a rebuild", "key", catalog.ManifestKey(tenant))
 			hasReplaced = true

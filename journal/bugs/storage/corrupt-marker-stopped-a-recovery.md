@@ -14,7 +14,7 @@ still only fails, since no other tenant's query waits for it, and the damage may
 **Later.** An independent tester (a model) showed that `remove-node` still never finished: with running replicas, the controller started no recovery.
 It now replaces such markers every 30 s while a fenced placement has not drained, and leaves the merges to the replicas, which may only be busy. That costs
 one listing of the deferred sections each time. The tester's scale-down finished in 45 s, including the start of the cluster.
-The backup in that state is [incomplete](../backup/damaged-tenant-failed-the-backup-of-all.md) instead of failing.
+A second node must [confirm that damage](one-nodes-reads-replaced-intact-markers.md). The backup in that state is [incomplete](../backup/damaged-tenant-failed-the-backup-of-all.md) instead of failing.
 
 **Open.** A ledger with a corrupt marker still stops a recovery. Only the marker records the objects that were found missing, and the packs that the ledger
 requires. So a partition that has lost one leaves the same readable bytes as one that has published everything, and an automatic rebuild would
