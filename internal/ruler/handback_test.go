@@ -99,3 +99,22 @@ func TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
 		})
 	})
 }
+
+func TestTakeoverFromAStartingNodeSendsTheAlertsOfTheMissedEvaluations(t *testing.T) {
+	runCluster(t, func(instant time.Time) []string { return []string{instant.Format(time.TimeOnly)} }, func(c *testCluster) {
+		group := newGroupWithInterval(time.Second)
+		c.storeGroup(group)
+		time.Sleep(20500 * time.Millisecond)
+		instant := getSchedule(group).getFollowingTime(time.Now())
+		c.nodes[0].stop()
+		// The node answers, but cannot evaluate before it has listed the rules.
+		c.nodes[0].bucketLoss.set(true)
+		c.nodes[0].start()
+		time.Sleep(maxDeliveryDelay + takeoverTimeout)
+		for ; time.Since(instant) > maxDeliveryDelay; instant = instant.Add(time.Second) {
+			if pod := instant.Format(time.TimeOnly); !slices.Contains(c.listStates(pod), true) {
+				c.t.Errorf("the alert of the evaluation at %s was not sent as firing", pod)
+			}
+		}
+	})
+}

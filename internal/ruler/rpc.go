@@ -50,15 +50,18 @@ func (r *Ruler) RegisterMethods(server *transport.Server) {
 }
 
 // serveCanEvaluate answers a later candidate, which takes over unless the result is true. A node without the bucket is ready, but
-// most of its queries fail. It keeps its runners, because the caller may be about to lose the bucket too.
+// most of its queries fail. It keeps its runners, because the caller may be about to lose the bucket too. Only such a node returns false
+// without an error, from which the caller infers that it has sent the alerts until now.
 func (r *Ruler) serveCanEvaluate(_ context.Context, canCallerReadBucket bool) (bool, error) {
 	switch {
 	case !r.canEvaluate():
+		return false, errNotEvaluating
 	case canCallerReadBucket && r.hasBucketAccessFor(false, bucketLossDelay):
 		r.handoverTime.Store(new(time.Now()))
 	case !r.hasAssignments.Load():
 		// The caller continues until this node has taken its tenants back.
 		r.assignmentSignal.Notify()
+		return false, errNotEvaluating
 	default:
 		return true, nil
 	}

@@ -316,3 +316,23 @@ func TestShortAlertsAroundAHandbackInAnOutageAreSentAsFiring(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstAlertOfAnAnnouncedGroupSurvivesAHandbackAfterAnOutage(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		c.storeGroup(Group{Name: "other", Rules: newTestGroup(0).Rules[1:]})
+		time.Sleep(time.Minute)
+		group := newTestGroup(0)
+		group.Rules[0].For = prometheusmodel.Duration(2 * time.Minute)
+		c.nodes[0].stop()
+		var edit sync.WaitGroup
+		defer edit.Wait()
+		edit.Go(func() { c.storeGroup(group) })
+		time.Sleep(500 * time.Millisecond)
+		c.setOutage(true)
+		time.Sleep(alertLifetime)
+		c.nodes[0].bucketLoss.set(false)
+		c.nodes[0].start()
+		time.Sleep(2 * alertLifetime)
+		c.requireUnexpiredAlert("a")
+	})
+}
