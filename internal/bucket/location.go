@@ -103,6 +103,17 @@ func (c *Client) HasProbe(ctx context.Context, probeName string) (bool, error) {
 	return err == nil, err
 }
 
+// CheckEndpoints returns an error unless every endpoint answers a read of the probe object probeName, which need not exist.
+func (c *Client) CheckEndpoints(ctx context.Context, probeName string) error {
+	return c.runOnShards(func(shard Bucket) error {
+		_, err := hasObject(ctx, shard, probeKeyPrefix+probeName)
+		return err
+	})
+}
+
+// CountEndpoints returns the number of endpoints among which the keys are divided.
+func (c *Client) CountEndpoints() int { return len(c.endpoints) }
+
 // runOnShards calls run concurrently for each shard, and returns the first error.
 func (c *Client) runOnShards(run func(shard Bucket) error) error {
 	var group errgroup.Group

@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -26,24 +27,50 @@ const (
 	ownProbeCount  = 12
 	// absentProbeName names no object, so its read shows only whether the bucket answers.
 	absentProbeName = "ABSENT"
+	// allEndpointsProbeName names none either, but its read needs an answer of every endpoint, and not just of one.
+	allEndpointsProbeName = "ALLENDPOINTS"
 )
+
+var allEndpointsProbeFeature = version.Feature{Name: "a probe of all endpoints of the bucket", Version: 2}
 
 var errNoBucketLink = errors.New("the node cannot read the bucket, although its peers can; check its connection and its credentials")
 
 // watchBucketLink makes the node unready while it fails the queries that its peers can answer, until ctx ends.
 func (s *services) watchBucketLink(ctx context.Context) error {
-	probeBucket := func(ctx context.Context, node ring.Node) error {
-		_, err := transport.CallTyped[string, bool](ctx, s.client, node.GetPeer(), transport.MethodFindProbeObject, absentProbeName)
-		return err
-	}
 	for wait.Sleep(ctx, bucketLinkPollInterval) {
-		isCut := !s.tenants.CanReadBucket() &&
-			isBucketLinkCut(ctx, selectProbedNodes(s.listServingNodes(), s.identity, s.client.IsHealthy), s.identity, probeBucket)
+		isCut := s.lacksBucketLink(ctx, s.listServingNodes(), s.tenants.CanReadBucket())
 		if wasCut := s.readiness.lacksBucketLink.Swap(isCut); isCut && !wasCut && ctx.Err() == nil {
 			s.logger.Error("not ready", "reason", errNoBucketLink)
 		}
 	}
 	return nil
+}
+
+// lacksBucketLink compares this node with members. canReadSettings says nothing about the endpoints that hold no settings.
+func (s *services) lacksBucketLink(ctx context.Context, members []ring.Node, canReadSettings bool) bool {
+	probeName := absentProbeName
+	if s.bucket.CountEndpoints() > 1 && s.versions.IsActive(allEndpointsProbeFeature) {
+		probeName = allEndpointsProbeName
+	}
+	probeBucket := func(ctx context.Context, node ring.Node) error {
+		_, err := transport.CallTyped[string, bool](ctx, s.client, node.GetPeer(), transport.MethodFindProbeObject, probeName)
+		return err
+	}
+	if canReadSettings {
+		ctx, cancel := context.WithTimeout(ctx, ownBucketTimeout)
+		defer cancel()
+		if probeName != allEndpointsProbeName || s.bucket.CheckEndpoints(ctx, probeName) == nil {
+			return false
+		}
+	}
+	return isBucketLinkCut(ctx, selectProbedNodes(members, s.identity, s.client.IsHealthy), s.identity, probeBucket)
+}
+
+func (s *services) readProbeObject(ctx context.Context, probeName string) (hasProbe bool, _ error) {
+	if probeName == allEndpointsProbeName {
+		return false, s.bucket.CheckEndpoints(ctx, probeName)
+	}
+	return s.bucket.HasProbe(ctx, probeName)
 }
 
 // selectProbedNodes returns up to model.ReplicaCount nodes of members, in different zones if possible. They have the roles of self,

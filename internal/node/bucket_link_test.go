@@ -3,18 +3,27 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/bench/objstore/objstoretest"
+	"ringlog/internal/bucket"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -126,4 +135,52 @@ func TestBucketThatFailsAFractionOfAllRequestsMakesNoNodeUnready(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNodeWithoutOneEndpointOfTheBucketIsUnready(t *testing.T) {
+	t.Parallel()
+	nodes, logger := ringtest.NewNodes(3), slog.New(slog.DiscardHandler)
+	credentialsFile := filepath.Join(t.TempDir(), "credentials")
+	store := objstoretest.NewHandler(t, credentialsFile)
+	var cluster []*services
+	var isRefused [3][2]atomic.Bool // By node and endpoint.
+	for index, node := range nodes {
+		var urls []string
+		for endpoint := range isRefused[index] {
+			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if isRefused[index][endpoint].Load() {
+					writer.WriteHeader(http.StatusForbidden)
+					return
+				}
+				store.ServeHTTP(writer, request)
+			}))
+			t.Cleanup(proxy.Close)
+			urls = append(urls, proxy.URL)
+		}
+		server := require.Value(transport.Listen(transport.ServerConfig{ClusterID: "test", NodeID: node.ID, ListenAddress: "127.0.0.1:0", Logger: logger}))
+		t.Cleanup(server.Close)
+		nodes[index].RPCAddress = server.GetAddress()
+		s := &services{
+			identity: nodes[index], versions: version.NewGate(version.Supported),
+			client: transport.NewClient(transport.ClientConfig{ClusterID: "test", Local: server, Logger: logger}),
+			bucket: require.Value(bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", urls[0]) + "&endpoint=" + urls[1], CredentialsFile: credentialsFile})),
+		}
+		t.Cleanup(s.client.Close)
+		s.registerProbeObjectMethod(server)
+		go func() { _ = server.Run(t.Context()) }() // It ends with the test.
+		cluster = append(cluster, s)
+	}
+	lacksLink := func() bool { return cluster[0].lacksBucketLink(t.Context(), nodes, true) }
+	isRefused[0][1].Store(true)
+	require.Equal(t, false, lacksLink()) // A peer of the previous release would answer as soon as one endpoint does.
+	cluster[0].versions.RaiseVersion(allEndpointsProbeFeature.Version)
+	// A stall of the machine can fail a peer's probe.
+	for deadline := time.Now().Add(30 * time.Second); !lacksLink(); {
+		if time.Now().After(deadline) {
+			t.Fatal("the node is ready, although only it cannot read the second endpoint")
+		}
+	}
+	isRefused[1][1].Store(true)
+	isRefused[2][1].Store(true)
+	require.Equal(t, false, lacksLink())
 }

@@ -80,7 +80,7 @@ func (s *services) registerProbeObjectMethod(server *transport.Server) {
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
-		hasProbe, err := s.bucket.HasProbe(ctx, probeName)
+		hasProbe, err := s.readProbeObject(ctx, probeName)
 		if err != nil {
 			return false, status.Errorf(status.Unavailable, "cannot read the probe object") // err names the bucket's address.
 		}
