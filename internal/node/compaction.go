@@ -42,17 +42,23 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 	})
 }
 
-// deletionRefreshTimeout is how long readIrrevocableDeletions waits for the bucket before it asks the replicas.
+// deletionRefreshTimeout is how long refreshDeletions waits for the bucket before it asks the replicas.
 const deletionRefreshTimeout = time.Second
+
+// refreshDeletions fails with the error of readBucket, whose class decides whether a publication is repeated.
+func refreshDeletions(ctx context.Context, readBucket, readQuorum func(context.Context) error) error {
+	refreshCtx, cancel := context.WithTimeout(ctx, deletionRefreshTimeout)
+	defer cancel()
+	// An erasure confirms its requests before it purges, so a quorum of the replicas has them too.
+	if readBucket(refreshCtx) == nil || readQuorum(ctx) == nil {
+		return nil
+	}
+	return readBucket(ctx)
+}
 
 // readIrrevocableDeletions implements compactor.Config.ReadIrrevocableDeletions.
 func (s *services) readIrrevocableDeletions(ctx context.Context, tenant string) (model.Deletions, error) {
-	refreshCtx, cancel := context.WithTimeout(ctx, deletionRefreshTimeout)
-	err := s.tenants.Refresh(refreshCtx)
-	// An erasure confirms its requests before it purges, so a quorum of the replicas has them too.
-	if cancel(); err != nil {
-		err = s.propagation.EnsureCurrent(ctx)
-	}
+	err := refreshDeletions(ctx, s.tenants.Refresh, s.propagation.EnsureCurrent)
 	deletions := s.tenants.GetLifecycle(tenant).ListIrrevocableDeletionsWithTimes()
 	deletions = slices.Concat(deletions, s.tenants.GetRetentionPolicy(tenant).ListDeletions(s.clock.Now()), s.tenants.GetExpiryDeletions(tenant))
 	if retention := s.tenants.GetCachedRetention(tenant); retention > 0 {

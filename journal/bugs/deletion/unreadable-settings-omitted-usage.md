@@ -10,4 +10,7 @@ damaged settings left 3,000,000 of 4,000,000 bytes of a tenant that never had a 
 **Cost.** While the reads stall, each such publication takes a second longer. By reading, the quorum can lack a request that was never confirmed and that a sweep has already purged.
 A late copy of its lines would then count again.
 
-**Test.** `TestBackdatedLinesAfterARebuildCountWhileTheSettingsAreDamaged`.
+**Later.** A second tester (a model) stopped two of three nodes. With slow or rejected reads of the settings, nothing was published in 60 s: the error of the quorum replaced that of the bucket.
+Without a quorum, the node now reads the bucket again without that timeout, and returns its result. That costs one more read.
+
+**Tests.** `TestBackdatedLinesAfterARebuildCountWhileTheSettingsAreDamaged`, `TestBucketDecidesTheRefreshOfDeletionsWithoutAQuorum`.
