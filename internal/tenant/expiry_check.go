@@ -28,6 +28,15 @@ const (
 // forwardingDurationKey is the context key of change.forwardingDuration.
 type forwardingDurationKey struct{}
 
+// damageTimeoutKey is the context key of the time.Duration after which retryPublication ends on ErrStorageDamaged. By default, it does not.
+type damageTimeoutKey struct{}
+
+// lateCopyDamageTimeout is that duration for HideLateCopies. It is not 0, since one read may be corrupt.
+const lateCopyDamageTimeout = 500 * time.Millisecond
+
+// ErrStorageDamaged marks a failure of StoredEntries.Publish that usually lasts until a repair.
+var ErrStorageDamaged = errors.New("the storage is damaged")
+
 // ErrNotStarted is the result of StoredEntries.Publish during Store.Start.
 var ErrNotStarted = errors.New("the node has not started")
 
@@ -162,7 +171,8 @@ func (r *Registry) HideLateCopies(ctx context.Context, tenants []string) error {
 			})
 		})
 	}
-	deletions, err := r.checkExpiries(ctx, expiries)
+	// The caller may be that repair, and every longer retention waits for lengtheningLock.
+	deletions, err := r.checkExpiries(context.WithValue(ctx, damageTimeoutKey{}, lateCopyDamageTimeout), expiries)
 	if err != nil || len(deletions) == 0 {
 		return err
 	}
@@ -175,11 +185,15 @@ func (r *Registry) HideLateCopies(ctx context.Context, tenants []string) error {
 	})
 }
 
-// retryPublication calls Publish until it succeeds or ctx ends. It fails while the replicas catch up after a restart.
+// retryPublication calls Publish until it succeeds, ctx ends or its damageTimeoutKey applies.
+// Publish fails while the replicas catch up after a restart.
 func (r *Registry) retryPublication(ctx context.Context) error {
 	backoff := wait.Backoff{Min: minPublicationDelay, Max: maxPublicationDelay}
-	for {
-		if err := r.StoredEntries.Publish(ctx); err == nil || errors.Is(err, ErrNotStarted) || !wait.Sleep(ctx, backoff.Next()) {
+	damageTimeout, hasDamageTimeout := ctx.Value(damageTimeoutKey{}).(time.Duration)
+	for startTime := time.Now(); ; {
+		err := r.StoredEntries.Publish(ctx)
+		isDamageLasting := hasDamageTimeout && errors.Is(err, ErrStorageDamaged) && time.Since(startTime) >= damageTimeout
+		if err == nil || errors.Is(err, ErrNotStarted) || isDamageLasting || !wait.Sleep(ctx, backoff.Next()) {
 			return err
 		}
 	}
