@@ -157,6 +157,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Requests that waited at a paused node applied to the next owner of a tenant's ID](bugs/access/delayed-request-reached-next-owner.md)
 - [A failed second attempt canceled a slow PUT of the audit log](bugs/access/failed-attempt-canceled-slow-audit-put.md)
 - [An isolated node refused requests only after 8.5 s](bugs/access/isolated-node-refused-late.md)
+- [A large push that waited at a paused node reached the next owner of a tenant's ID](bugs/access/large-delayed-push-reached-next-owner.md)
 - [A new token got 503 from a node without the bucket](bugs/access/new-token-unknown-without-the-bucket.md)
 - [A running query returned the lines of the tenant's next owner](bugs/access/query-outlasted-a-tenant-deletion.md)
 - [`repair-settings` advised a rebuild although another node had the settings](bugs/access/repair-settings-advised-a-loss-too-early.md)
@@ -197,6 +198,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [One damaged tenant failed the backup of all](bugs/backup/damaged-tenant-failed-the-backup-of-all.md)
 - [`--deletions-from` guessed why its source lacked a request](bugs/backup/deletion-source-guessed-cancellations.md)
 - [`--deletions-from` a restore of an earlier backup dropped a delete request](bugs/backup/deletion-source-of-another-branch.md)
+- [`--deletions-from` an earlier branch revived a canceled request](bugs/backup/deletion-source-revived-a-canceled-request.md)
 - [The empty ledgers of a ring rebuild disabled the check of a lagging replica](bugs/backup/empty-ledger-disabled-the-replica-check.md)
 - [An extended audit object did not prove the descent of a backup](bugs/backup/extended-audit-object-proved-no-descent.md)
 - [After a failed `rebind`, a move left no usable bucket](bugs/backup/failed-rebind-failed-a-later-move.md)
@@ -229,6 +231,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A restored backup of the first release expired lines after 30 days](bugs/backup/restore-of-first-release-lost-retention.md)
 - [`admin restore` and `admin rebind` took over the bucket of a running cluster](bugs/backup/restore-of-live-bucket.md)
 - [A restore omits lines that outlived a shorter retention (fixed by b4d8a7ee)](bugs/backup/restore-omits-lines-that-outlived-a-retention.md)
+- [A restore with `--allow-damage` omits unpublished lines without a failing query (open)](bugs/backup/restore-omits-unpublished-lines-silently.md)
 - [A restored cluster answered without the lines of a corrupt object](bugs/backup/restore-omitted-corrupt-lines.md)
 - [The restore of a repeated backup returned expired lines](bugs/backup/restore-returns-expired-lines.md)
 - [`restore --deletions-from` brought back a deleted tenant's lines and token](bugs/backup/restore-revived-a-forgotten-deletion.md)
@@ -257,6 +260,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The documented Collector configuration dropped batches of long lines](bugs/clients/collector-configuration-dropped-large-batches.md)
 - [A restart of the Collector repeats up to 100 lines of each busy file (outside Ringlog)](bugs/clients/collector-restart-repeats-a-batch.md)
 - [Commands exited when one node stopped answering](bugs/clients/commands-gave-up-on-one-node.md)
+- [Concurrent imports of exports with different filters repeat a line (open)](bugs/clients/concurrent-imports-repeat-a-line-with-a-level.md)
 - [`query -C` failed if `max_query_length` was below two days](bugs/clients/context-exceeded-the-query-length-limit.md)
 - [The default step exceeded the limit of series](bugs/clients/default-step-exceeded-the-series-limit.md)
 - [The default steps of a metric query skipped lines](bugs/clients/default-steps-skipped-lines.md)
@@ -322,6 +326,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A delayed delete request without `end` deleted later lines](bugs/deletion/delayed-request-deleted-later-lines.md)
 - [A delayed delete request undid a cancellation](bugs/deletion/delayed-request-undoes-cancellation.md)
 - [A longer retention returned a copy of expired lines that arrived before it](bugs/deletion/early-copy-of-expired-lines-returns.md)
+- [An empty line after a POST shortened a later delete request](bugs/deletion/empty-line-shortened-a-delete-request.md)
 - [Expired lines stayed in packs](bugs/deletion/expired-lines-in-packs.md)
 - [One failed rename blocked all deletions](bugs/deletion/failed-release-blocked-deletions.md)
 - [A file shortened the retention of a tenant whose lines were hidden](bugs/deletion/file-shortened-retention-of-hidden-lines.md)
@@ -338,6 +343,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Lines that a paused or replaced node brought back stayed in the bucket and the caches](bugs/deletion/late-lines-stayed.md)
 - [A later commit lowered the recorded cutoff of an expiry](bugs/deletion/later-commit-lowered-cutoff.md)
 - [Two edits of a long `retention_stream` doubled a resent backfill](bugs/deletion/limit-on-expiries-doubled-a-resend.md)
+- [The limit of 64 deletions let expired lines return](bugs/deletion/limit-on-expiries-returned-expired-lines.md)
 - [A node of the earlier release committed an upgraded node's longer retention](bugs/deletion/longer-retention-forwarded-to-an-old-node.md)
 - [A push of thousands of days delayed other tenants' deletions](bugs/deletion/many-days-blocked-deletions.md)
 - [A merge that also expired lines billed a resend](bugs/deletion/merge-with-expiry-billed-resend.md)
@@ -548,6 +554,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A lost partition hid its flushed lines](bugs/replication/lost-partitions-hid-flushed-lines.md)
 - [A new ETag stopped all ring changes](bugs/replication/new-etag-stopped-ring-changes.md)
 - [A second failure just after a ring change stopped queries](bugs/replication/new-partition-had-no-survivor.md)
+- [A node without one endpoint of the bucket stayed ready](bugs/replication/node-without-one-endpoint-stayed-ready.md)
 - [A node without the bucket failed after a ring change](bugs/replication/node-without-the-bucket-missed-the-ring.md)
 - [An incomplete stop of an earlier release counted as flushed](bugs/replication/old-incomplete-stop-counted-as-flushed.md)
 - [A one-way block of a whole zone was not detected](bugs/replication/one-way-block-of-a-zone-was-missed.md)
@@ -566,6 +573,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [One tenant's refused records fragmented the ID sets](bugs/replication/refused-records-fragmented-id-sets.md)
 - [A restored registration gave two processes one generation](bugs/replication/registration-rollback-repeated-a-generation.md)
 - [An aborted record was released before the state was saved](bugs/replication/release-before-saved-state.md)
+- [The documented remedy for an unreadable record was refused](bugs/replication/remedy-for-an-unreadable-record-was-refused.md)
 - [`remove-node` counted a dead node among the three that remain](bugs/replication/removal-counted-a-dead-node.md)
 - [`remove-node` hid the node for which a recovery waited](bugs/replication/removal-hid-an-awaited-node.md)
 - [`remove-node A B` left A leaving when B was refused](bugs/replication/remove-node-applied-partly.md)
@@ -594,13 +602,18 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An undecodable record needs an operator (a limit)](bugs/replication/undecodable-record-needs-an-operator.md)
 - [The error for an unreadable record named a healthy node](bugs/replication/unreadable-record-error-named-a-healthy-node.md)
 - [An unreadable WAL segment ended every start](bugs/replication/unreadable-segment-ended-every-start.md)
+- [The check of the link to the bucket made the wrong nodes unready](bugs/replication/unreadiness-without-the-bucket-spread-too-far.md)
+- [A node without the bucket stopped its rules](bugs/replication/unready-node-without-the-bucket-stopped-rules.md)
 - [A corrupt record and a lost disk lost lines without a report](bugs/replication/unreported-loss-of-corrupt-record.md)
 - [A volume snapshot was trusted beside a peer that had missed the later state](bugs/replication/volume-snapshot-was-trusted.md)
 
 ## bugs/rules
 
 - [Alerts were sent only at evaluations](bugs/rules/alert-not-resent.md)
+- [Pending alerts delayed the later rules of an overloaded group](bugs/rules/backfill-delayed-later-rules.md)
+- [An alert that fired only in skipped evaluations was never sent](bugs/rules/backfill-dropped-an-alert.md)
 - [In an outage of the bucket, a change of the evaluator brought back old rules](bugs/rules/copies-had-old-rules.md)
+- [A corrected recording rule sent nothing until its next evaluation](bugs/rules/corrected-rule-sent-no-sample.md)
 - [Damaged settings stopped the resends of a group whose queries all fail](bugs/rules/damaged-settings-stopped-resends.md)
 - [A restore drill sent false alerts](bugs/rules/drill-sent-alerts.md)
 - [An alert fired before its `for` after an isolation of the evaluator](bugs/rules/early-alert-after-isolation.md)
@@ -609,6 +622,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`rules test` refused a file with an empty group](bugs/rules/empty-group-in-rule-file.md)
 - [A new runner resent nothing until its first evaluation ended](bugs/rules/first-evaluation-stopped-resends.md)
 - [A handback in an outage dropped a short alert](bugs/rules/handback-dropped-a-short-alert.md)
+- [A held resolution was dropped, or held for too long](bugs/rules/held-resolution-was-not-sent.md)
 - [A hung bucket made a group skip evaluations](bugs/rules/hung-bucket-skipped-evaluations.md)
 - [A hung receiver made a group skip evaluations](bugs/rules/hung-receiver-skipped-evaluations.md)
 - [An edit of `interval` ended a firing alert](bugs/rules/interval-edit-went-back.md)
@@ -619,6 +633,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A node that was cut off used old rules for a minute](bugs/rules/missed-announcement.md)
 - [An evaluator without the bucket ran old rules](bugs/rules/old-rules-after-handover.md)
 - [A paused erasure removed the rules of the next owner](bugs/rules/paused-erasure-removed-rules.md)
+- [A quick restart of the evaluator dropped short alerts](bugs/rules/quick-restart-dropped-short-alerts.md)
 - [Secrets of receiver URLs were shown](bugs/rules/receiver-secrets.md)
 - [A group that was created again skipped `for`](bugs/rules/recreated-group-skipped-for.md)
 - [A repeated YAML key exhausted a node's memory](bugs/rules/repeated-yaml-key.md)
@@ -638,9 +653,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A takeover dropped the first alert of a group](bugs/rules/takeover-dropped-first-alert.md)
 - [A takeover lost a resolution that was stored but not sent](bugs/rules/takeover-lost-resolution.md)
 - [A takeover of rules needed the bucket](bugs/rules/takeover-needed-the-bucket.md)
+- [A takeover omits an alert that its predecessor did not deliver (open)](bugs/rules/takeover-omits-an-undelivered-alert.md)
 - [An alert that fired only during a takeover was sent only as resolved](bugs/rules/takeover-omitted-short-alerts.md)
+- [A takeover repeats a sample that is up to an interval old (open)](bugs/rules/takeover-repeats-an-old-sample.md)
 - [The templates of one rule took 700 MiB](bugs/rules/template-caches.md)
 - [The duration of a query timeout counted toward `for`](bugs/rules/timeouts-counted-toward-for.md)
+- [Two evaluators in an outage repeated or dropped short alerts](bugs/rules/two-evaluators-repeated-short-alerts.md)
 - [Time without evaluations counted toward `for`](bugs/rules/unevaluated-time-counted.md)
 - [A rule upload outlasted the deletion of its tenant](bugs/rules/upload-outlasted-deletion.md)
 
@@ -657,9 +675,11 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`admin compact` never returned while a level-0 object was missing](bugs/storage/compact-hung-on-a-missing-object.md)
 - [Concurrent erasures exhausted the conflict retries](bugs/storage/concurrent-erasures.md)
 - [A corrupt identity was not reported as damage](bugs/storage/corrupt-identity-was-not-named.md)
+- [A corrupt ledger or level-0 section stops a scale-down of running nodes (open)](bugs/storage/corrupt-ledger-stops-a-scale-down.md)
 - [A damaged manifest with a corrupt marker stopped a recovery](bugs/storage/corrupt-marker-stopped-a-recovery.md)
 - [One corrupt section gave every tenant 503 after a scale-down](bugs/storage/corrupt-section-stopped-a-scale-down.md)
 - [A node with credentials from a pipe waited forever](bugs/storage/credentials-from-a-pipe.md)
+- [Damage delayed the rebuilds of ledgers, and other tenants' longer retentions](bugs/storage/damage-delayed-rebuilds-and-longer-retentions.md)
 - [One tenant's damaged manifest blocked ring changes, and then failed all tenants](bugs/storage/damaged-manifest-blocks-other-tenants.md)
 - [Objects were deleted before `--deletion-delay`, which broke backups](bugs/storage/deletion-before-delay.md)
 - [An earlier publication counted for a later loss](bugs/storage/earlier-publication-counted-for-a-later-loss.md)
@@ -676,6 +696,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Two merges each omitted a line because of the other's copy](bugs/storage/merges-omitted-each-others-copy.md)
 - [One node's file decided a new tenant's retention](bugs/storage/new-tenant-retention-from-one-file.md)
 - [Retention stopped without a node of the compactor role](bugs/storage/no-compactor-stopped-retention.md)
+- [One node's corrupt reads replaced intact version markers](bugs/storage/one-nodes-reads-replaced-intact-markers.md)
 - [A node with an outdated retention hid and refused lines](bugs/storage/outdated-retention-hid-lines.md)
 - [A node that had lost the bucket kept its storage jobs](bugs/storage/owner-without-bucket.md)
 - [A paused expiry deleted lines under a retention that no longer applied](bugs/storage/paused-expiry.md)
