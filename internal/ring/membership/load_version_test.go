@@ -93,3 +93,9 @@ func TestRingThatFinalizesTheUpgradeIsCopied(t *testing.T) {
 	s, store := startOutdatedService(t, version.Supported, finalizeUpgrade)
 	waittest.WaitUntil(t, time.Minute, "the node has copied ring version 2", func() bool { return loadWithoutBucket(t, s, store) == nil })
 }
+
+func TestRingIsCopiedFromAPeerThatWasUpgradedAfterTheLastRead(t *testing.T) {
+	s, store := startOutdatedService(t, version.Range{Min: 1, Max: 1}, finalizeUpgrade)
+	s.config.Client.Connect(s.Current().Nodes[1].GetPeer(), transport.MethodCopyRing)
+	waittest.WaitUntil(t, 20*time.Second, "the node has copied ring version 2", func() bool { return loadWithoutBucket(t, s, store) == nil })
+}

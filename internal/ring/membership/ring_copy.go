@@ -57,7 +57,8 @@ func (s *Service) copyRing(ctx context.Context, minVersion uint64) bool {
 		return false
 	}
 	peers := slices.DeleteFunc(current.GetServingNodes(), func(node ring.Node) bool {
-		hasMethod := s.config.Versions.IsActive(ringCopyFeature) || node.Versions.GetMax() >= ringCopyFeature.Version
+		hasMethod := s.config.Versions.IsActive(ringCopyFeature) || node.Versions.GetMax() >= ringCopyFeature.Version ||
+			s.config.Client.IsFeatureSupported(node.GetPeer(), ringCopyFeature) // current may predate the peer's upgrade.
 		return node.ID == s.config.Node.ID || !hasMethod || !s.config.Client.IsHealthy(node.GetPeer())
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
