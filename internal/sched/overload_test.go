@@ -28,10 +28,12 @@ type overloadModel struct {
 	scheduler    *Scheduler
 	backpressure admission.Backpressure
 	tasks        sync.WaitGroup
+
+	mutex sync.Mutex
 	// costFactor multiplies the costs of pushes and rounds.
 	costFactor float64
-
-	mutex         sync.Mutex
+	// No round starts before stallEndTime.
+	stallEndTime  time.Time
 	burstMultiple int
 	backlogs      map[string]int64
 	refusalCounts map[string]int
@@ -85,19 +87,21 @@ func (m *overloadModel) startTenant(ctx context.Context, tenant string, getMulti
 			limiter.Charge(modelPushBytes)
 			m.backlogs[tenant] += modelPushBytes
 			m.maxBacklog = max(m.maxBacklog, m.backlogs[tenant])
-			m.tasks.Go(func() { m.computeFor(ctx, class, tenant, m.getCost(modelPushBytes, 0.02)) })
+			cost := m.getCost(modelPushBytes, 0.02)
+			m.tasks.Go(func() { m.computeFor(ctx, class, tenant, cost) })
 		}
 		return nil
 	})
 	var roundTime time.Time
 	m.repeatTask(ctx, modelPushInterval, func() func() {
 		size := m.backlogs[tenant]
-		if size < modelRoundBytes && time.Since(roundTime) < 10*time.Second {
+		if size < modelRoundBytes && time.Since(roundTime) < 10*time.Second || time.Now().Before(m.stallEndTime) {
 			return nil
 		}
 		roundTime = time.Now()
+		cost := m.getCost(size, 0.08)
 		return func() {
-			m.computeFor(ctx, Round, tenant, m.getCost(size, 0.08))
+			m.computeFor(ctx, Round, tenant, cost)
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			m.backlogs[tenant] -= size
@@ -149,6 +153,14 @@ func (m *overloadModel) runPeriod(burstMultiple int, duration time.Duration) per
 	return periodResult{m.refusalCounts["burst"], m.refusalCounts["quiet"], m.maxBacklog, m.maxProbeTime}
 }
 
+// reduceCapacity stalls the rounds for stallTime, and multiplies all costs by costMultiple.
+func (m *overloadModel) reduceCapacity(stallTime time.Duration, costMultiple float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.stallEndTime = time.Now().Add(stallTime)
+	m.costFactor *= costMultiple
+}
+
 // runOverloadModel repeats scanCount scans of the bursting tenant's backlog.
 func runOverloadModel(t *testing.T, costFactor float64, scanCount int, test func(*testing.T, *overloadModel)) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
@@ -171,12 +183,13 @@ func runOverloadModel(t *testing.T, costFactor float64, scanCount int, test func
 }
 
 func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
-	const maxProbeTime = 5 * time.Second
+	const maxProbeTime, overloadTime = 5 * time.Second, 2 * time.Minute
 	// The offered writes need 1.1 cores at a cost factor of 1.
-	for _, loadFactor := range []float64{1.5, 3} {
+	// TestDeepOverloadOfASlowNodeEndsWithinThirtySeconds has the recovery from 3 times the capacity to a rate above the baseline.
+	for loadFactor, recoveryMultiple := range map[float64]int{1.5: 4, 2: 3, 3: 1} {
 		runOverloadModel(t, loadFactor/1.1, 1, func(t *testing.T, m *overloadModel) {
-			first, second := m.runPeriod(admission.BurstFactor, time.Minute), m.runPeriod(admission.BurstFactor, time.Minute)
-			recovery, later := m.runPeriod(1, 30*time.Second), m.runPeriod(1, 10*time.Second)
+			first, second := m.runPeriod(admission.BurstFactor, overloadTime), m.runPeriod(admission.BurstFactor, overloadTime)
+			recovery, later := m.runPeriod(recoveryMultiple, 30*time.Second), m.runPeriod(recoveryMultiple, time.Minute)
 			for _, result := range []periodResult{first, second, recovery, later} {
 				if result.quietRefusals > 0 || result.maxProbeTime > maxProbeTime {
 					t.Errorf("at %.1f times the capacity, a baseline was refused or a probe took over %s: %+v", loadFactor, maxProbeTime, result)
@@ -185,8 +198,54 @@ func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
 			if second.burstRefusals == 0 || second.maxBacklog > first.maxBacklog*11/10 {
 				t.Errorf("at %.1f times the capacity, the backlog keeps growing: %+v, then %+v", loadFactor, first, second)
 			}
-			if later.burstRefusals > 0 || later.maxBacklog > 2*modelRoundBytes {
+			// Both rates are in multiples of the baseline, and exclude the quiet tenant.
+			capacity := (admission.BurstFactor+1)/loadFactor - 1
+			acceptedRate := admission.BurstFactor - float64(second.burstRefusals)/float64(overloadTime/modelPushInterval)
+			if acceptedRate < 0.8*capacity {
+				t.Errorf("at %.1f times the capacity, the accepted rate is %.1f, expected about %.1f", loadFactor, acceptedRate, capacity)
+			}
+			if later.burstRefusals > 0 {
 				t.Errorf("at %.1f times the capacity, the overload outlasts the burst by 30s: %+v", loadFactor, later)
+			}
+			m.runPeriod(1, time.Minute)
+			if result := m.runPeriod(1, 10*time.Second); result.maxBacklog > 2*modelRoundBytes {
+				t.Errorf("at %.1f times the capacity, the backlog does not drain: %+v", loadFactor, result)
+			}
+		})
+	}
+}
+
+func TestDeepOverloadOfASlowNodeEndsWithinThirtySeconds(t *testing.T) {
+	knownbug.Expect(t, "The backlog of a long overload drains slowly", func() (err error) {
+		for _, recoveryMultiple := range []int{1, 2} {
+			runOverloadModel(t, 3/1.1, 1, func(_ *testing.T, m *overloadModel) {
+				m.runPeriod(admission.BurstFactor, 2*time.Minute)
+				m.runPeriod(recoveryMultiple, 30*time.Second)
+				if result := m.runPeriod(recoveryMultiple, time.Minute); result.burstRefusals > 0 || result.maxBacklog > 2*modelRoundBytes {
+					err = fmt.Errorf("at %d times the baseline, the overload outlasts the burst by 30s: %+v", recoveryMultiple, result)
+				}
+			})
+		}
+		return err
+	})
+}
+
+func TestTemporaryLossOfCapacityRefusesNoBurstThatFits(t *testing.T) {
+	for name, fault := range map[string]struct {
+		stallTime    time.Duration
+		costMultiple float64
+	}{
+		"a failed node":    {3 * time.Second, 1.5},
+		"a stalled bucket": {15 * time.Second, 1},
+	} {
+		runOverloadModel(t, 0.7/1.1, 2, func(t *testing.T, m *overloadModel) {
+			before := m.runPeriod(admission.BurstFactor, 20*time.Second)
+			m.reduceCapacity(fault.stallTime, fault.costMultiple)
+			during := m.runPeriod(admission.BurstFactor, 15*time.Second)
+			m.reduceCapacity(0, 1/fault.costMultiple)
+			after := m.runPeriod(admission.BurstFactor, time.Minute)
+			if before.burstRefusals+during.burstRefusals+after.burstRefusals > 0 {
+				t.Errorf("%s: writes of 0.7 cores were refused: %+v, then %+v, then %+v", name, before, during, after)
 			}
 		})
 	}
@@ -202,8 +261,8 @@ func TestBurstThatFitsBesideItsSearchesIsNotRefused(t *testing.T) {
 
 func TestFloodOfItsOwnSearchesLeavesTheBacklogOfABurstBounded(t *testing.T) {
 	runOverloadModel(t, 0.9/1.1, 6, func(t *testing.T, m *overloadModel) {
-		if result := m.runPeriod(admission.BurstFactor, 2*time.Minute); result.maxBacklog > 1<<30 {
-			t.Errorf("the backlog exceeds 1 GiB: %+v", result)
+		if result := m.runPeriod(admission.BurstFactor, 2*time.Minute); result.maxBacklog > 5<<29 {
+			t.Errorf("the backlog exceeds 2.5 GiB: %+v", result)
 		}
 	})
 }

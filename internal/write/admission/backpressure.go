@@ -25,9 +25,13 @@ const (
 	// minBacklogBytesPerCore is twice the size at which a round starts.
 	minBacklogBytesPerCore = 256 << 20
 
-	// A tenant lags from minLaggingFullness of its bound, so that its searches yield before its pushes are refused.
+	// minRefusalBytesPerCore leaves room for the backlog of a node's failure beside searches.
+	minRefusalBytesPerCore = 1 << 30
+
+	// A tenant lags from minLaggingFullness of its bound, so that its searches yield long before its pushes are refused.
 	minLaggingFullness = 0.75
-	// A limit ends once the backlog has been below half of its bound for maxRoundInterval, or writes have not saturated the node for twice as long.
+	// Within the refusal threshold, a limit ends once the backlog has been below half of its bound for maxRoundInterval, or writes
+	// have not saturated the node for twice as long.
 	maxRoundInterval = 10 * time.Second
 
 	// UpdateInterval is the time between two calls of Backpressure.Update.
@@ -64,9 +68,13 @@ func (l Load) getHeadroom() float64 {
 // of it, which leaves still less time for publishing.
 //
 // Neither saturation nor a backlog shows an overload: the catch-up after a fault has both. But if a burst fits, a round publishes
-// more than arrives meanwhile, so the backlog never doubles. A tenant is therefore limited once its backlog is twice what it was
-// when the node last had CPU time to spare. The admitted rate then falls from the whole burst at half of that bound to the baseline
-// at the bound. Before that, the tenant is reported as lagging, which slows and limits its costly searches.
+// more than arrives meanwhile, so the backlog never doubles. A tenant's bound is therefore twice its backlog when the node last had
+// CPU time to spare. Near that bound, the tenant is reported as lagging, which slows and limits its costly searches.
+//
+// Refusing a burst that fits is worse than a large backlog, so pushes are refused only above a threshold of at least twice the bound.
+// What accumulates while writes do not saturate the node, as in a stall beside searches, raises that threshold. The admitted rate falls
+// from the whole burst at the threshold to the baseline at twice the threshold. Nothing is refused below it, so ordinary rounds do not
+// prolong the refusals.
 type Backpressure struct {
 	mutex      sync.Mutex
 	updateTime time.Time
@@ -82,7 +90,10 @@ type tenantBacklog struct {
 	// maxBytes is the bound of the backlog, and halfExceededTime when the backlog last exceeded half of it.
 	maxBytes         int64
 	halfExceededTime time.Time
-	// isLimited is set once the backlog has exceeded maxBytes.
+	// refusalBytes is the refusal threshold. belowThresholdTime is when the backlog was last within it.
+	refusalBytes       int64
+	belowThresholdTime time.Time
+	// isLimited is set once an overload has kept the backlog above refusalBytes for maxRoundInterval. refusalBytes is then fixed.
 	isLimited bool
 	// maxMultiple is the limit in multiples of the baseline.
 	maxMultiple float64
@@ -116,7 +127,8 @@ func (b *Backpressure) Update(load Load) (laggingTenants map[string]bool) {
 				peakBytes = max(peakBytes, sample[tenant])
 			}
 			maxBytes := max(2*cmp.Or(peakBytes, size), minBacklogBytesPerCore*int64(load.CoreCount))
-			b.tenants[tenant] = &tenantBacklog{startTime: now, maxBytes: maxBytes}
+			refusalBytes := max(2*maxBytes, minRefusalBytesPerCore*int64(load.CoreCount))
+			b.tenants[tenant] = &tenantBacklog{startTime: now, maxBytes: maxBytes, refusalBytes: refusalBytes, belowThresholdTime: now}
 		}
 	}
 	copy(b.samples[:], b.samples[1:])
@@ -127,22 +139,30 @@ func (b *Backpressure) Update(load Load) (laggingTenants map[string]bool) {
 		if fullness > 0.5 {
 			backlog.halfExceededTime = now
 		}
+		// The CPU use also dips between the rounds of an overload, so nothing raises or ends a threshold that the backlog exceeds.
+		isWithinThreshold := sizes[tenant] <= backlog.refusalBytes
+		if isWithinThreshold {
+			backlog.belowThresholdTime = now
+		}
 		// A bound that ends beside a backlog of over half of it is followed by a higher one.
 		hasEnded := now.Sub(b.busyTime) >= minSpareTime || fullness == 0 || fullness <= 0.5 && headroom >= spareHeadroom
 		if backlog.isLimited {
 			hasEnded = max(now.Sub(backlog.halfExceededTime), now.Sub(b.overloadTime)/2) >= maxRoundInterval
 		}
-		if hasEnded {
+		if hasEnded && isWithinThreshold {
 			delete(b.tenants, tenant)
 			continue
 		}
 		backlog.maxMultiple = math.Inf(1)
+		if isWithinThreshold && !backlog.isLimited && now.Sub(b.overloadTime) >= minSpareTime {
+			backlog.refusalBytes = max(backlog.refusalBytes, 2*sizes[tenant])
+		}
 		if max(load.Saturation, load.PeerSaturation) <= minLaggingSaturation || now.Sub(backlog.startTime) < minSaturatedTime {
 			continue
 		}
-		backlog.isLimited = backlog.isLimited || fullness > 1 && isOverloaded
-		if backlog.isLimited && fullness > 0.5 {
-			backlog.maxMultiple = max(2*(1-fullness)*BurstFactor, baselineRefillFactor)
+		backlog.isLimited = backlog.isLimited || isOverloaded && now.Sub(backlog.belowThresholdTime) >= maxRoundInterval
+		if backlog.isLimited && !isWithinThreshold {
+			backlog.maxMultiple = max((2-float64(sizes[tenant])/float64(backlog.refusalBytes))*BurstFactor, baselineRefillFactor)
 		}
 		if backlog.isLimited || fullness > minLaggingFullness {
 			laggingTenants[tenant] = true

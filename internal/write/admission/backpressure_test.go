@@ -90,7 +90,7 @@ func TestBackpressureBoundsTheBacklogOfAnOverloadAndEnds(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var backpressure Backpressure
 			rate, backlog := clusterModel{capacity: capacity}.runBurst(&backpressure)
-			if rate < 0.7*capacity || backlog > 15*BurstFactor {
+			if rate < 0.7*capacity || backlog*modelBaselineBytes > 2.5*minRefusalBytesPerCore {
 				t.Errorf("with a capacity of %.1f, the rate is %.1f and the largest backlog %.0f", capacity, rate, backlog)
 			}
 			if !backpressure.AdmitPush("large", 1) || !backpressure.AdmitPush("current", BurstFactor) || !backpressure.AdmitPush("small", BurstFactor) {
