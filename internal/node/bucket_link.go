@@ -74,13 +74,14 @@ func (s *services) readProbeObject(ctx context.Context, probeName string) (hasPr
 }
 
 // selectProbedNodes returns up to model.ReplicaCount nodes of members, in different zones if possible. They have the roles of self,
-// since a load balancer may have no other backends. Within a zone, a healthy node is preferred, and self comes last.
+// since a load balancer may have no other backends; RoleCompactor serves no client, and is ignored. Within a zone, a healthy node is
+// preferred, and self comes last.
 func selectProbedNodes(members []ring.Node, self ring.Node, isHealthy func(model.Peer) bool) []ring.Node {
 	var healthy, unhealthy []ring.Node
 	offset := int(crc32.ChecksumIEEE([]byte(self.ID)) % uint32(max(len(members), 1)))
 	for _, node := range slices.Concat(members[offset:], members[:offset]) {
 		switch {
-		case node.ID == self.ID || node.Roles != self.Roles:
+		case node.ID == self.ID || node.Roles&^ring.RoleCompactor != self.Roles&^ring.RoleCompactor:
 		case isHealthy(node.GetPeer()):
 			healthy = append(healthy, node)
 		default:

@@ -87,6 +87,15 @@ func TestNodeWithoutTheBucketIsUnreadyOnlyIfNodesWithItsRolesRemain(t *testing.T
 	}
 }
 
+func TestOnlyCompactorWithoutTheBucketIsUnready(t *testing.T) {
+	nodes := ringtest.NewNodes(3)
+	for index := range nodes {
+		nodes[index].Roles = ring.AllRoles &^ ring.RoleCompactor
+	}
+	nodes[0].Roles = ring.AllRoles
+	require.Equal(t, true, detectCutLink(t, nodes, nodes[:1], nil))
+}
+
 func TestNodeWithoutTheBucketIsUnreadyBesideADeadPeer(t *testing.T) {
 	for _, nodeCount := range []int{4, 6, 9} {
 		nodes := ringtest.NewNodes(nodeCount)
