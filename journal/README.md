@@ -381,6 +381,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 
 - [Arrival times could expire before their lines](bugs/ingestion/arrivals-expired-by-a-cached-retention.md)
 - [Arrivals went back although the clock had not](bugs/ingestion/arrivals-went-back-with-a-steady-clock.md)
+- [The limit on a backlog refused bursts that fit](bugs/ingestion/backlog-limit-refused-bursts-that-fit.md)
 - [Bursts in batches counted as within the baseline](bugs/ingestion/batched-bursts-counted-as-baseline.md)
 - [Batching slows some clients behind a proxy (open)](bugs/ingestion/batching-slows-unnamed-clients.md)
 - [A node without CPU time closed the connections of active clients](bugs/ingestion/busy-node-closed-an-active-connection.md)
@@ -542,6 +543,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An exit during the start neither flushed nor warned](bugs/replication/exit-without-warning.md)
 - [A zone and then a node stopped pushes on seven nodes](bugs/replication/failed-majority-stopped-the-failover.md)
 - [A start that failed at its first ring lost or falsified the stop markers](bugs/replication/failed-start-replaced-stop-markers.md)
+- [The first upgraded node never copied the ring](bugs/replication/first-upgraded-node-never-copied-the-ring.md)
 - [`admin flush` reported success while absent nodes held unflushed lines](bugs/replication/flush-succeeded-during-a-recovery.md)
 - [Free space was 256 times too high on some file systems](bugs/replication/free-space-unit.md)
 - [One node's full disk stopped publishing and `remove-node`](bugs/replication/full-disk-blocked-publishing.md)
@@ -641,6 +643,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An edit or a takeover resolved an alert that fired in another group](bugs/rules/resolution-preceded-other-groups.md)
 - [A resolution was sent once](bugs/rules/resolution-sent-once.md)
 - [An evaluator that resumed in an outage of the bucket missed edits](bugs/rules/returning-evaluator-in-an-outage.md)
+- [An evaluator that regained the bucket repeated resolved alerts](bugs/rules/returning-link-repeated-resolved-alerts.md)
 - [Listing rules exceeded the memory limit](bugs/rules/rule-list-memory.md)
 - [A slow bucket stopped the alerts of a group with a failing rule](bugs/rules/slow-bucket-stopped-alerts.md)
 - [A slow group sent alerts that had already expired](bugs/rules/slow-group-sent-expired-alerts.md)

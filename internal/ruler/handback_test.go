@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"ringlog/internal/knownbug"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/wait"
 )
 
@@ -117,4 +119,31 @@ func TestTakeoverFromAStartingNodeSendsTheAlertsOfTheMissedEvaluations(t *testin
 			}
 		}
 	})
+}
+
+func TestEvaluatorThatRegainsTheBucketAtClusterVersion1RepeatsNoResolvedAlert(t *testing.T) {
+	for offset := time.Duration(0); offset < 8*time.Second; offset += 700 * time.Millisecond {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(instant time.Time) []string { return []string{instant.Format(time.TimeOnly)} }, func(c *testCluster) {
+				c.stopNodes()
+				c.rings = ring.NewStaticProvider(ringtest.Modify(c.t, ringtest.NewRing(c.t, ringtest.NewNodes(3)), func(state *ring.State) { state.ClusterVersion = 1 }))
+				c.startNodes()
+				group := newGroupWithInterval(2 * time.Second)
+				c.storeGroup(group)
+				time.Sleep(10 * time.Second)
+				c.nodes[0].bucketLoss.set(true)
+				time.Sleep(20*time.Second + offset)
+				instant := getSchedule(group).getFollowingTime(time.Now())
+				time.Sleep(30 * time.Second)
+				c.nodes[0].bucketLoss.set(false)
+				time.Sleep(time.Minute)
+				for ; time.Since(instant) > maxDeliveryDelay; instant = instant.Add(2 * time.Second) {
+					if states := c.listStates(instant.Format(time.TimeOnly)); !slices.Equal(states, []bool{true, false}) {
+						c.t.Errorf("the states of the alert of %s are %v, expected firing and then resolved", instant.Format(time.TimeOnly), states)
+					}
+				}
+			})
+		})
+	}
 }

@@ -336,8 +336,10 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 	isOld := !s.config.Clock.Now().Before(s.getFollowingTime(state.time))
 	// A replay without the bucket requires that it is still unreachable after a pause.
 	mayHaveRecovered := state.mayLackUnsavedAlerts() && s.store.isUnreachable.Load()
+	// A successor may have sent what this node has evaluated without the bucket.
+	mayBeSent := s.hasUnsavedReplay(state) && s.config.CanReadBucket()
 	hasReadStore := false
-	if state.isUnverified || isOld || mayHaveRecovered {
+	if state.isUnverified || isOld || mayHaveRecovered || mayBeSent {
 		hasReadStore = s.store.detectChange(ctx, changeDetectionTimeout) == nil
 		if !hasReadStore {
 			// Another evaluator may have sent the result of an evaluation that has ended during that wait.

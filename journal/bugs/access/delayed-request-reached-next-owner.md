@@ -12,3 +12,6 @@ A wait in a gateway stays invisible, as [for delete requests](../deletion/delaye
 **Cost.** One system call for each request without a token of a tenant that was deleted and resumed.
 
 **Test.** `TestRequestThatWaitedBeforeItsAuthorizationDoesNotReachTheNextOwner`.
+
+**Repeated pauses.** An independent tester (a model) paused such a node again for 1.2 s in every 2.7 s, and it refused the next owner for all 27 s. That is kept:
+a request of the first pause may still be waiting until the node has run for 2 s.

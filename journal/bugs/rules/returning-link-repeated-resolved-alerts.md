@@ -1,0 +1,16 @@
+# An evaluator that regained the bucket repeated resolved alerts
+
+**Found by** an independent tester (a model), on the fixes of rules and readiness. It was a regression since b4d8a7ee.
+
+**How it showed.** At cluster version 1, the evaluator lost the bucket for 50 s, and a peer took over. After the repair, 40 to 60 alerts of the last 30 s
+fired and resolved a second time.
+
+**Cause.** The cut node went on evaluating, and took those alerts as unsent. A failed save is what normally shows a successor's work, but its worker was in a
+backoff of up to 8 s. The delivery stopped waiting for it, and version 1 has no copies to ask for.
+
+**Fix.** A delivery reads the stored alerts before it replays one that is not saved, if the bucket is readable. A first version required that the last request
+to the store had succeeded, and still failed 4 of 12 timings. **Cost:** one GET for such a delivery.
+
+**Test.** `TestEvaluatorThatRegainsTheBucketAtClusterVersion1RepeatsNoResolvedAlert` failed 7 of 12 timings without the fix.
+
+**Leads of that tester, not examined.** Editing an overloaded group every 8 to 14 s lost its alerts with a short `for`, and once sent a false one.
