@@ -32,8 +32,8 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 	var options backup.RestoreOptions
 	addBackupNumberFlag(command, &options.BackupNumber)
 	flags := command.Flags()
-	flags.BoolVar(&options.AllowsDamage, "allow-damage", false, "continue after a missing or corrupt data object, or a tenant that "+
-		"the backup omits; the searches that need it fail. Also accept a backup without the lines that damage had kept unpublished")
+	flags.BoolVar(&options.AllowsDamage, "allow-damage", false, "continue after a missing or corrupt data object, or with an "+
+		"incomplete backup; the searches that may need the omitted lines fail")
 	isSalvage := flags.Bool("salvage", false, "restore a copy without an inventory in place")
 	isConfirmed := flags.Bool("confirm", false, "with --salvage: accept that the completeness of the copy is unknown")
 	isForced := flags.Bool("force", false, "with --salvage: accept a bucket that is in use, or not provably a copy; "+

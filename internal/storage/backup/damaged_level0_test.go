@@ -2,14 +2,14 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/repair"
 )
 
 func TestDamagedLevel0ObjectLeavesABackupOfTheOtherTenants(t *testing.T) {
@@ -42,12 +42,13 @@ func TestDamagedLevel0ObjectLeavesABackupOfTheOtherTenants(t *testing.T) {
 	requireErrorContains(t, err, "unpublished")
 	requireErrorContains(t, backups.restoreBackup(target.Client, RestoreOptions{}), "unpublished")
 	requireErrorIs(t, backups.restoreBackup(target.Client, RestoreOptions{AllowsDamage: true}), nil)
-	knownbug.Expect(t, "A restore with --allow-damage can omit lines without a failing query", func() error {
-		if manifest, err := openCatalog(target).ReadManifest(ctx, "acme"); err != nil || manifest.CheckCompleteness() != nil {
-			return nil //nolint:nilerr // The queries of the tenant fail, as expected.
-		}
-		return errors.New("the manifest lacks an entry, and counts as complete")
-	})
+	// Every query fails until RecoverLevel0 has succeeded.
+	restored, placeholderKey := newTestSource(t, target), catalog.Level0Key(1, model.ID{Sequence: 1})
+	requireErrorContains(t, restored.RecoverLevel0(ctx), placeholderKey)
+	placeholder, err := repair.FindDamagedObject(ctx, restored.store, placeholderKey, nil)
+	requireErrorIs(t, err, nil)
+	requireErrorIs(t, placeholder.Abandon(ctx), nil)
+	requireErrorIs(t, restored.RecoverLevel0(ctx), nil)
 	requireErrorIs(t, newTestSource(t, target).CompactAll(ctx, 0), nil)
 	requireEntryCount(t, target, 3)
 }

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/model"
 	"ringlog/internal/ruler"
 	"ringlog/internal/version"
 )
@@ -52,11 +53,13 @@ func (i Inventory) hasRoot(key string) bool {
 	return slices.ContainsFunc(i.Objects, func(entry Entry) bool { return entry.Key == key })
 }
 
-// failOmittedRoots makes the queries of each tenant fail whose manifest inventory omits. They would otherwise find no line.
+// failOmittedRoots makes the queries of each tenant fail whose lines inventory may omit. They would otherwise answer without those.
 func failOmittedRoots(ctx context.Context, store bucket.Bucket, inventory Inventory, reporter *Reporter) error {
 	for _, key := range inventory.OmittedRoots {
 		if key == unpublishedRoot {
-			reporter.Printf("Warning: the backup lacks the lines that damage had kept unpublished. Their tenants are unknown, so no query reports that.")
+			if err := failAllQueries(ctx, store, reporter); err != nil {
+				return err
+			}
 			continue
 		}
 		tenantID, isManifest := catalog.ParseManifestKey(key)
@@ -70,6 +73,20 @@ func failOmittedRoots(ctx context.Context, store bucket.Bucket, inventory Invent
 		reporter.Printf("Warning: the backup lacks lines of tenant %q. Its queries fail until you run 'ringlog admin rebuild %s', "+
 			"which serves the objects that the backup has, and any that you copy from an earlier one.", tenantID, key)
 	}
+	return nil
+}
+
+// failAllQueries records a placeholder for the objects of unpublishedRoot as a missing level-0 object. The recovery of the restored ring
+// then waits until that is abandoned, which also covers the tenants without a manifest. A rebuilt ring never uses placeholderPartition.
+func failAllQueries(ctx context.Context, store bucket.Bucket, reporter *Reporter) error {
+	const placeholderPartition = 1
+	placeholderID := model.ID{Sequence: 1}
+	if err := openCatalog(store).RecordMissingLevel0(ctx, placeholderPartition, model.NewIDSet(placeholderID)); err != nil {
+		return err
+	}
+	reporter.Printf("Warning: the backup lacks the lines that damage had kept unpublished, which may belong to any tenant. Every search gets 503 "+
+		"until you start the nodes, and give up those lines with 'ringlog admin abandon-object %s --confirm'.",
+		catalog.Level0Key(placeholderPartition, placeholderID))
 	return nil
 }
 
