@@ -53,13 +53,17 @@ func (r *Registry) ListTenantsWithNewOwner(earlier *Registry) (tenants []string)
 }
 
 // LaterSettings is the settings of a backup, and a later version of them.
-type LaterSettings struct{ backup, later *registryContent }
+type LaterSettings struct {
+	backup, later *registryContent
+	// backupTime is the time from which on a request may be too new for backup.
+	backupTime time.Time
+}
 
 // NewLaterSettings returns an error unless later is at least as new as backup, both as last read. A move or a restore changes the
 // cluster's ID. Without isSameCluster, later must therefore have all tokens of backup, and one of those or isDescendant must prove
-// its origin.
-func NewLaterSettings(backup, later *Registry, isSameCluster, isDescendant bool) (*LaterSettings, error) {
-	s := &LaterSettings{backup.content.Load(), later.content.Load()}
+// its origin. backup is expected to have each request that was created before backupTime, and not removed.
+func NewLaterSettings(backup, later *Registry, backupTime time.Time, isSameCluster, isDescendant bool) (*LaterSettings, error) {
+	s := &LaterSettings{backup.content.Load(), later.content.Load(), backupTime}
 	if !s.later.root.Exists() {
 		return nil, errors.New("there is no object " + rootKey)
 	}
@@ -132,6 +136,28 @@ func (s *LaterSettings) ListUnexplainedRequests() map[string][]string {
 	return idsByTenant
 }
 
+// mayBeCanceled reports whether request, one of the later settings, precedes the backup, which lacks it for an unknown reason. The later
+// settings may then descend from a copy that was made before its cancellation: earlier releases record none, and records are evicted.
+func (s *LaterSettings) mayBeCanceled(tenant string, request DeleteRequest) bool {
+	backup := s.backup.getLifecycle(tenant)
+	return request.Created.Before(s.backupTime) && backup.State != StateDeleted && backup.findRequest(request.ID) < 0 &&
+		request.ID != s.later.getLifecycle(tenant).GetTenantDeletionID() && !s.backup.hasRecordedChange(tenant, forgottenSettingPrefix+request.ID)
+}
+
+// ListPossiblyCanceledRequests returns, by tenant, the IDs of the later requests that ReapplyDeletions does not add, because they may have
+// been canceled before the backup.
+func (s *LaterSettings) ListPossiblyCanceledRequests() map[string][]string {
+	idsByTenant := map[string][]string{}
+	for tenant, lifecycle := range s.later.selectLifecycles(func(DeleteRequest) bool { return true }) {
+		for _, request := range lifecycle.DeleteRequests {
+			if s.mayBeCanceled(tenant, request) {
+				idsByTenant[tenant] = append(idsByTenant[tenant], request.ID)
+			}
+		}
+	}
+	return idsByTenant
+}
+
 // copyRemovalRecords adds the records of source that tell why a delete request was removed, with versions of at most maxVersion.
 func (h *changeHistory) copyRemovalRecords(source changeHistory, maxVersion uint64) {
 	for key, version := range source.Versions {
@@ -180,7 +206,8 @@ func (r *Registry) ReapplyDeletions(ctx context.Context, s *LaterSettings) error
 				}
 			}
 			for tenant, lifecycle := range s.later.pages[index].Lifecycles {
-				t.reapplyLifecycle(tenant, lifecycle)
+				mayBeCanceled := func(request DeleteRequest) bool { return s.mayBeCanceled(tenant, request) }
+				t.reapplyLifecycle(tenant, Lifecycle{lifecycle.State, slices.DeleteFunc(slices.Clone(lifecycle.DeleteRequests), mayBeCanceled)})
 			}
 		}
 		return nil

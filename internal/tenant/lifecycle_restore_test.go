@@ -26,7 +26,7 @@ func copySettings(t *testing.T, objects *buckettest.Memory) *buckettest.Memory {
 
 func readLaterSettings(t *testing.T, backup, later bucket.Bucket) *LaterSettings {
 	t.Helper()
-	settings, err := NewLaterSettings(readRegistry(t, backup), readRegistry(t, later), true, false)
+	settings, err := NewLaterSettings(readRegistry(t, backup), readRegistry(t, later), time.Time{}, true, false)
 	requireNoError(t, err)
 	return settings
 }
@@ -43,7 +43,7 @@ func TestOlderOrUnrelatedSettingsAreNotReapplied(t *testing.T) {
 		createToken(t, unrelated)
 	}
 	check := func(backup, later *Registry, isSameCluster, isDescendant bool) error {
-		_, err := NewLaterSettings(backup, later, isSameCluster, isDescendant)
+		_, err := NewLaterSettings(backup, later, time.Time{}, isSameCluster, isDescendant)
 		return err
 	}
 	require.ErrorContains(t, check(original.Registry, older, true, false), "older than the backup")
@@ -139,7 +139,7 @@ func TestLaterSettingsMustContinueTheDeletionOfATenant(t *testing.T) {
 			requireNoError(t, branch.SuspendTenant(ctx, "other"))
 		}
 		for backupIndex, backup := range stages {
-			if _, err := NewLaterSettings(readRegistry(t, backup), branch, true, false); (err != nil) != (sourceIndex < backupIndex) {
+			if _, err := NewLaterSettings(readRegistry(t, backup), branch, time.Time{}, true, false); (err != nil) != (sourceIndex < backupIndex) {
 				t.Errorf("the source of stage %d for the backup of stage %d: error %v", sourceIndex, backupIndex, err)
 			}
 		}
@@ -175,10 +175,10 @@ func TestLaterSettingsMustLackARequestThatTheBackupHasCanceled(t *testing.T) {
 	for branch.GetVersion() < backup.GetVersion() {
 		createToken(t, branch)
 	}
-	_, err := NewLaterSettings(backup, branch, false, true)
+	_, err := NewLaterSettings(backup, branch, time.Time{}, false, true)
 	require.ErrorContains(t, err, "lacks the cancellation of delete request "+id)
 
 	addRequest(t, original, "acme", `{a="1"}`)
-	_, err = NewLaterSettings(backup, original.Registry, true, false)
+	_, err = NewLaterSettings(backup, original.Registry, time.Time{}, true, false)
 	requireNoError(t, err)
 }

@@ -100,6 +100,38 @@ func TestDeletionSourceMustHaveEachExtensionOfARequest(t *testing.T) {
 	}
 }
 
+func TestDeletionSourceDoesNotReviveARequestWithoutARecordOfItsCancellation(t *testing.T) {
+	t.Parallel()
+	cluster, backups, ctx, now := startCluster(t), startBucket(t), t.Context(), time.Now()
+	addRequest := func(objects bucket.Bucket, tenantID string, created time.Time) string {
+		store := require.Value(tenant.NewStore(tenant.Config{Bucket: objects}))
+		return require.Value(store.AddDeleteRequest(ctx, tenantID, model.Deletion{Query: `{app="a"}`, TimeRange: model.TimeRange{Max: 1}}, created))
+	}
+	canceledID := addRequest(cluster, "acme", now)
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	original := tenant.NewRegistry(cluster)
+	requireErrorIs(t, original.CancelDeleteRequest(ctx, "acme", canceledID, now, false), nil)
+	// The repair loses the record of the cancellation.
+	requireErrorIs(t, cluster.List(ctx, "settings/page-", func(info bucket.ObjectInfo) error { return cluster.Delete(ctx, info.Key) }), nil)
+	original = tenant.NewRegistry(cluster)
+	requireErrorIs(t, original.RepairSettings(ctx, true), nil)
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+
+	branch := backups.openPath("logs/branch")
+	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1}), nil)
+	laterID := addRequest(branch, "other", now.Add(time.Hour))
+	target, options := backups.openPath("logs/restored"), RestoreOptions{DeletionSource: branch}
+	requireErrorContains(t, backups.restoreBackup(target, options), canceledID)
+
+	options.IsDeletionSourceTrusted = true
+	requireErrorIs(t, backups.restoreBackup(target, options), nil)
+	restored := tenant.NewRegistry(target)
+	requireErrorIs(t, restored.Refresh(ctx), nil)
+	require.Equal(t, tenant.StateSuspended, restored.GetLifecycle("acme").State)
+	require.Equal(t, 0, len(restored.GetLifecycle("acme").DeleteRequests))
+	require.Equal(t, laterID, restored.GetLifecycle("other").DeleteRequests[0].ID)
+}
+
 func TestFormerBucketOfAMoveIsNoDeletionSource(t *testing.T) {
 	t.Parallel()
 	cluster, backups, ctx := startCluster(t), startBucket(t), t.Context()

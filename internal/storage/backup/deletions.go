@@ -59,7 +59,11 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 	clusterID, deletions := restored.inventory.ClusterID, &laterDeletions{}
 	// The RestoreSource of a move and of a restore names the previous cluster.
 	isDescendant = isDescendant || strings.Contains(cluster.RestoreSource, " of cluster "+clusterID+" ")
-	if deletions.settings, err = tenant.NewLaterSettings(earlier, later, cluster.ID == clusterID, isDescendant); err != nil {
+	backupTime := restored.inventory.StartTime
+	if cluster.ID != clusterID {
+		backupTime = backupTime.Add(time.Second) // StartTime is rounded down, and such a source may be an earlier branch.
+	}
+	if deletions.settings, err = tenant.NewLaterSettings(earlier, later, backupTime, cluster.ID == clusterID, isDescendant); err != nil {
 		return nil, err
 	}
 	if unexplained := deletions.settings.ListUnexplainedRequests(); len(unexplained) > 0 && !isTrusted {
@@ -67,6 +71,11 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 		return nil, fmt.Errorf("it lacks delete request %s of tenant %q, and has no record of its cancellation, as after a repair of the settings, "+
 			"the restore of an earlier backup, or a cancellation by an earlier release; name another source, or pass --force to omit each such "+
 			"request and suspend its tenant", unexplained[id][0], id)
+	}
+	if canceled := deletions.settings.ListPossiblyCanceledRequests(); len(canceled) > 0 && !isTrusted {
+		id := slices.Min(slices.Collect(maps.Keys(canceled)))
+		return nil, fmt.Errorf("its delete request %s of tenant %q is older than the backup, which lacks it, so it may have been canceled; "+
+			"name another source, or pass --force to omit each such request and suspend its tenant", canceled[id][0], id)
 	}
 	for _, entry := range restored.inventory.Objects {
 		id, isTenantKey := catalog.ParseKeyTenant(entry.Key)
@@ -136,6 +145,13 @@ func restoreDeletions(ctx context.Context, store bucket.Bucket, later *laterDele
 				return err
 			}
 			reporter.Printf("Warning: tenant %q is suspended, because --deletions-from lacks its delete requests %v without a record of their cancellation. "+
+				"They are omitted. Run 'ringlog admin tenant resume' once its owner is ready to repeat those that were not canceled.", id, requestIDs)
+		}
+		for id, requestIDs := range later.settings.ListPossiblyCanceledRequests() {
+			if err := registry.SuspendTenant(ctx, id); err != nil {
+				return err
+			}
+			reporter.Printf("Warning: tenant %q is suspended, because the delete requests %v of --deletions-from may have been canceled before the backup. "+
 				"They are omitted. Run 'ringlog admin tenant resume' once its owner is ready to repeat those that were not canceled.", id, requestIDs)
 		}
 		for _, id := range later.uncertainTenants {

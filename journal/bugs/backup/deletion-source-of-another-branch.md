@@ -17,5 +17,5 @@ salvage of the interim cluster, whose identity does not name the earlier backup.
 **Tests.** `TestDeletionSourceMustRecordEachCancellation`, `TestFormerBucketOfAMoveIsNoDeletionSource`.
 
 **A remainder.** A second tester repeated an open-ended request between the two backups. The interim cluster had its earlier end, which the restore took, so seven deleted lines
-returned. Such a source is now refused as older, also with `--force` (`TestDeletionSourceMustHaveEachExtensionOfARequest`, which failed without the fix). By reading, a
-source of an earlier branch can still add a request that was canceled before the backup; that request is listed, and can be canceled again.
+returned. Such a source is now refused as older, also with `--force` (`TestDeletionSourceMustHaveEachExtensionOfARequest`, which failed without the fix). A source of
+an earlier branch could also [add a canceled request](deletion-source-revived-a-canceled-request.md).

@@ -8,6 +8,10 @@ took the canceled request from it, and 5 of 10 lines were erased.
 **Fix.** The restore refuses a source with a request whose cancellation the backup records. A backup has no such record after 128 later cancellations in the tenant's
 group, or if an earlier release has canceled the request.
 
-**Cost.** None.
+After a cancellation by `b4d8a7ee`, 5 of 10 lines were therefore still erased. The restore now also refuses a source with a request that was created before the backup's
+start, if the backup lacks it and does not record that it has expired. With `--force`, it omits the request and suspends the tenant.
 
-**Test.** `TestLaterSettingsMustLackARequestThatTheBackupHasCanceled`.
+**Cost.** A request that another branch has received before the backup needs `--force`, and must be repeated. The check compares the clock of a node with that of the backup
+command. If the latter is behind by more than the request's age, only the record prevents the revival.
+
+**Tests.** `TestLaterSettingsMustLackARequestThatTheBackupHasCanceled`, `TestDeletionSourceDoesNotReviveARequestWithoutARecordOfItsCancellation`.
