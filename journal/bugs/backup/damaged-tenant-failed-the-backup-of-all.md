@@ -14,7 +14,7 @@ the last backup of each omitted root, so a schedule of incomplete backups cannot
 
 **Later.** A damaged unpublished level-0 object, a damaged ledger, or a corrupt manifest with a corrupt marker failed the publication before the copy, and
 so the whole backup. The node now answers such a failure with 412, and the inventory omits `level0/`. The tenants of those lines are unknown, so a restore with
-`--allow-damage` can only warn. It has every line of the previous backup, which is the only alternative. A prune keeps the last backup without that omission.
+`--allow-damage` [fails all searches](restore-omits-unpublished-lines-silently.md) until they are abandoned. It has every line of the previous backup, which is the only alternative. A prune keeps the last backup without that omission.
 
 With a missing level-0 object, the backup never returned, for the same reason as [`admin compact`](../storage/compact-hung-on-a-missing-object.md). The
 publication now reads the ledgers before it waits for the replicas, which costs one more read of each.
