@@ -76,13 +76,16 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 		}
 		since, hasSucceeded := g.state.evaluatedSince[key]
 		unevaluatedDuration := g.getUnevaluatedDuration(evaluationTime)
-		if !hasSucceeded || g.successCounts[index] < len(g.durations) {
+		if g.successCounts[index] < len(g.durations) {
 			// The duration of a failed query covers no time, and does not show that the group is overloaded.
 			unevaluatedDuration = max(evaluationTime.Sub(g.state.time)-g.group.getInterval(), 0)
 		}
 		previous, fired := g.backfillRule(ctx, rule, index, g.state.alerts[key].delayPending(unevaluatedDuration),
 			g.state.time.Add(unevaluatedDuration), evaluationTime, backfillBudgets[index])
 		alerts, outcome := g.evaluateAlertingRule(ctx, rule, previous, evaluationTime)
+		if ctx.Err() != nil {
+			break
+		}
 		g.successCounts[index]++
 		g.ruleDurations[index] = [2]time.Duration{outcome.duration, g.ruleDurations[index][0]}
 		if outcomes[index] = outcome; outcome.err != nil && !errors.Is(outcome.err, errSeriesLimit) {
@@ -100,16 +103,18 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 			next[key] = alerts
 		}
 	}
-	if ctx.Err() == nil {
-		g.state.alerts = unresolved
-		g.setAlerts(next, evaluationTime)
-		g.state.evaluatedSince, g.state.hasFailedQuery = evaluatedSince, hasFailedQuery
-		if hasFailedQuery {
-			g.state.isUnverified, g.state.interruptionTime = true, time.Now()
-		}
-		if !hasFailedQuery || len(evaluatedSince) > 0 {
-			g.state.evaluatedTime = evaluationTime
-		}
+	if ctx.Err() != nil {
+		g.canceledDuration += time.Since(g.startTime)
+		return
+	}
+	g.state.alerts, g.canceledDuration = unresolved, 0
+	g.setAlerts(next, evaluationTime)
+	g.state.evaluatedSince, g.state.hasFailedQuery = evaluatedSince, hasFailedQuery
+	if hasFailedQuery {
+		g.state.isUnverified, g.state.interruptionTime = true, time.Now()
+	}
+	if !hasFailedQuery || len(evaluatedSince) > 0 {
+		g.state.evaluatedTime = evaluationTime
 	}
 }
 

@@ -30,7 +30,9 @@ type groupRunner struct {
 	group    Group
 	text     groupText
 	ruleKeys []string
-	workers  workerPool
+	// queryHashes holds, by the index of a rule, a hash of its key and its query.
+	queryHashes []uint64
+	workers     workerPool
 	// published is the input of the workers. It is nil until the first publication.
 	published atomic.Pointer[groupState]
 	last      atomic.Pointer[evaluation]
@@ -51,6 +53,8 @@ type groupRunner struct {
 	textErr error
 	// durations are those of the last two evaluations.
 	durations [2]time.Duration
+	// canceledDuration is the time in the evaluations after state.time that an edit has canceled.
+	canceledDuration time.Duration
 	// ruleDurations holds, by the index of an alerting rule, the durations of its last two evaluations.
 	ruleDurations [][2]time.Duration
 	// successCounts holds, by the index of a rule, the number of its evaluations since its last failure.
@@ -98,12 +102,26 @@ func (t *tenantRunner) newGroupRunner(id groupID, group Group, resources *groupR
 	g := &groupRunner{tenantRunner: t, groupResources: resources, id: id, group: group, ruleKeys: getRuleKeys(group.Rules), changeSignal: wait.NewSignal()}
 	g.text, g.successCounts = describeText(group), make([]int, len(group.Rules))
 	g.ruleDurations = make([][2]time.Duration, len(group.Rules))
+	for index, rule := range group.Rules {
+		g.queryHashes = append(g.queryHashes, xxh3.HashStringSeed(g.ruleKeys[index]+rule.Expression, uint64(group.QueryOffset)))
+	}
 	g.retainText()
 	g.workers.logger = t.config.Logger.With("tenant", t.tenant, "namespace", id.namespace, "group", id.name)
 	g.workers.signals = map[workerID]wait.Signal{}
 	g.last.Store(&evaluation{alerts: resources.state.alerts, outcomes: make([]ruleOutcome, len(group.Rules))})
 	g.needsLoad.Store(true)
 	return g
+}
+
+// inheritDurations takes over the measurements of previous, which has stopped and has the same interval. Without them, an overloaded
+// group performs none of its skipped evaluations until it has completed two further ones.
+func (g *groupRunner) inheritDurations(previous *groupRunner) {
+	g.durations, g.canceledDuration = previous.durations, previous.canceledDuration
+	for index, hash := range g.queryHashes {
+		if previousIndex := slices.Index(previous.queryHashes, hash); previousIndex >= 0 {
+			g.ruleDurations[index], g.successCounts[index] = previous.ruleDurations[previousIndex], previous.successCounts[previousIndex]
+		}
+	}
 }
 
 // getEvaluationTime returns the last scheduled time up to now. The schedule is the same on every node, and its phase
@@ -130,7 +148,11 @@ func (g *groupRunner) getOverloadDuration() time.Duration {
 
 // getUnevaluatedDuration returns the part of the time from state.time to evaluationTime that no evaluation covers.
 func (g *groupRunner) getUnevaluatedDuration(evaluationTime time.Time) time.Duration {
-	return max(evaluationTime.Sub(g.state.time)-g.group.getInterval()-g.getOverloadDuration(), 0)
+	coveredDuration := g.getOverloadDuration()
+	if coveredDuration > 0 {
+		coveredDuration += g.canceledDuration
+	}
+	return max(evaluationTime.Sub(g.state.time)-g.group.getInterval()-coveredDuration, 0)
 }
 
 // getNextTime returns the time of the next evaluation, which precedes state.time only after a correction of the clock.

@@ -100,3 +100,40 @@ func TestTwoEvaluatorsSendAResolutionWhileAnotherGroupIsSlow(t *testing.T) {
 		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
 	})
 }
+
+func TestEditsOfAnOverloadedGroupNeitherDropNorAddAlerts(t *testing.T) {
+	const podCount = 40
+	var startSeconds atomic.Int64
+	// With `for: 6s`, each pod "long" fires once. Each pod "split" has two periods of 5 s, and never fires.
+	runCluster(t, func(instant time.Time) (pods []string) {
+		for pod := range int64(podCount) {
+			age := instant.Unix() - startSeconds.Load() - pod
+			if age >= 0 && age < 8 {
+				pods = append(pods, "long"+strconv.FormatInt(pod, 10))
+			}
+			if age >= 0 && age < 11 && age != 5 {
+				pods = append(pods, "split"+strconv.FormatInt(pod, 10))
+			}
+		}
+		return append(pods, "flapping"+strconv.FormatInt(instant.Unix()/5, 10))
+	}, func(c *testCluster) {
+		startSeconds.Store(time.Now().Unix() + 60)
+		group := newGroupWithInterval(time.Second)
+		group.Rules[0].For = prometheusmodel.Duration(6 * time.Second)
+		group.Rules = append(group.Rules, Rule{Alert: "B", Expression: timeoutExpression})
+		c.setQueryDelay(timeoutExpression, 6*time.Second)
+		c.storeGroup(group)
+		time.Sleep(50 * time.Second)
+		for version := range 8 {
+			group.Rules[0].Annotations = map[string]string{"version": strconv.Itoa(version)}
+			c.storeGroup(group)
+			time.Sleep(time.Duration(8+version) * time.Second)
+		}
+		for pod := range podCount {
+			long, split := c.listStates("long"+strconv.Itoa(pod)), c.listStates("split"+strconv.Itoa(pod))
+			if !slices.Equal(long, []bool{true, false}) || len(split) > 0 {
+				c.t.Errorf("pod %d has the states %v and %v, expected [true false] and none", pod, long, split)
+			}
+		}
+	})
+}

@@ -289,7 +289,10 @@ func (t *tenantRunner) replaceRunner(previous *groupRunner, id groupID, group Gr
 		}
 		previous.state.evaluatedSince = nil
 		runner = t.newGroupRunner(id, group, previous.groupResources)
-		runner.needsCatchUp = previous.needsCatchUp && previous.group.getInterval() == group.getInterval()
+		if previous.group.getInterval() == group.getInterval() {
+			runner.needsCatchUp = previous.needsCatchUp
+			runner.inheritDurations(previous)
+		}
 	}
 	return runner
 }

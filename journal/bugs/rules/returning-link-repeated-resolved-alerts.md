@@ -13,4 +13,4 @@ to the store had succeeded, and still failed 4 of 12 timings. **Cost:** one GET 
 
 **Test.** `TestEvaluatorThatRegainsTheBucketAtClusterVersion1RepeatsNoResolvedAlert` failed 7 of 12 timings without the fix.
 
-**Leads of that tester, not examined.** Editing an overloaded group every 8 to 14 s lost its alerts with a short `for`, and once sent a false one.
+That tester also found that [edits of an overloaded group dropped its short alerts](edits-stopped-the-backfill.md).
