@@ -64,7 +64,7 @@ type groupRunner struct {
 }
 
 // groupResources is what the runner of a group's next version takes over. It belongs to the goroutine of run, except for store,
-// sentTimes and sentStartTimes.
+// sentTimes, sentStartTimes and undeliveredCounts.
 type groupResources struct {
 	store                                     *alertStore
 	state                                     groupState
@@ -73,6 +73,8 @@ type groupResources struct {
 	// isRecorded holds the recording rules that have queued their samples of recordedTime, by name, labels and occurrence.
 	isRecorded   map[string]bool
 	recordedTime time.Time
+	// undeliveredCounts holds, by hashSamples of each rule in isRecorded, the *atomic.Int64 that is the undeliveredCount of its requests.
+	undeliveredCounts sync.Map
 	// unpublishedDuration is the time in evaluations since the last publishState.
 	unpublishedDuration time.Duration
 	// sentTimes holds, by the URL of an Alertmanager, the time.Time of the last state that it has received.

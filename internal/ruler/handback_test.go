@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ringlog/internal/knownbug"
+	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/wait"
@@ -85,21 +86,27 @@ func TestTakeoverReplaysAnAlertThatItsPredecessorHasStoredButNotSent(t *testing.
 }
 
 func TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
-	runCluster(t, listOnePod, func(c *testCluster) {
-		group := newGroupWithInterval(time.Hour)
-		group.Rules = []Rule{{Record: "lines", Expression: "1"}}
-		c.storeGroup(group)
-		evaluationTime := getSchedule(group).getFollowingTime(time.Now())
-		time.Sleep(time.Until(evaluationTime) + 2*catchUpWindow)
-		c.nodes[0].stop()
-		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "A takeover repeats the latest sample of a recording rule", func() error {
-			if samples := c.getSamples(evaluationTime); len(samples) != 1 {
-				return fmt.Errorf("the samples at %s are %v, expected one", evaluationTime, samples)
+	// A receiver that hangs until the takeover gets its sample from the successor.
+	for _, isReceiverHung := range []bool{false, true} {
+		runCluster(t, listOnePod, func(c *testCluster) {
+			group := newGroupWithInterval(time.Hour)
+			group.Rules = []Rule{{Record: "lines", Expression: "1"}}
+			c.storeGroup(group)
+			evaluationTime := getSchedule(group).getFollowingTime(time.Now())
+			time.Sleep(time.Until(evaluationTime) - time.Second)
+			c.hungReceivers["samples.invalid"].set(isReceiverHung)
+			time.Sleep(2 * catchUpWindow)
+			c.nodes[0].stop()
+			c.hungReceivers["samples.invalid"].set(false)
+			for _, changeEvaluator := range []func(){func() {}, c.nodes[0].start, func() { c.nodes[0].stop() }, c.nodes[1].stop} {
+				changeEvaluator()
+				time.Sleep(2 * maxCopyAge)
+				require.Equal(c.t, []float64{1}, c.getSamples(evaluationTime))
 			}
-			return nil
+			time.Sleep(time.Hour)
+			require.Equal(c.t, []float64{1}, c.getSamples(evaluationTime.Add(time.Hour)))
 		})
-	})
+	}
 }
 
 func TestTakeoverFromAStartingNodeSendsTheAlertsOfTheMissedEvaluations(t *testing.T) {

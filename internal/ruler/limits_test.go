@@ -113,7 +113,7 @@ func TestWriteRequestsAreBoundedByBytes(t *testing.T) {
 	runner := newTestEvaluator(t).newRunner()
 	runner.config.RemoteWriteURLs, runner.config.Query = tenant.URLList(server.URL), newConstantQuery(seriesCount)
 	runner.startTime, runner.group.Limit = time.Now(), 0
-	outcome, _ := runner.evaluateRecordingRule(t.Context(), rule, startTime)
+	outcome, _ := runner.evaluateRecordingRule(t.Context(), rule, startTime, new(atomic.Int64))
 	require.Equal(t, nil, outcome.err)
 	runner.workers.tasks.Wait()
 	require.Equal(t, seriesCount, receivedCount)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -31,29 +32,55 @@ var (
 	errRemoteWrite   = errors.New("the remote-write receiver did not accept the samples; the node's log has the cause")
 )
 
-// evaluateRecordingRules sets the outcomes of the recording rules. An edit repeats the last evaluation, but a receiver refuses a second
-// value for a timestamp, so a rule that has recorded evaluationTime only runs its query.
+// evaluateRecordingRules sets the outcomes of the recording rules. An edit or a takeover repeats the last evaluation, but a receiver
+// refuses a second value for a timestamp, so a rule that has recorded evaluationTime only runs its query.
 func (g *groupRunner) evaluateRecordingRules(ctx context.Context, rules []Rule, evaluationTime time.Time, outcomes []ruleOutcome) {
 	if !g.recordedTime.Equal(evaluationTime) {
 		g.recordedTime, g.isRecorded = evaluationTime, map[string]bool{}
+		g.undeliveredCounts.Clear()
 	}
-	counts := map[string]int{}
+	counts, deliveredSamples := map[string]int{}, g.getHeldCopy(g.tenant).DeliveredSamples
 	for index, rule := range rules {
 		if rule.Record == "" || ctx.Err() != nil {
 			continue
 		}
 		hash := hashValues(rule.Record, rule.Labels)
 		counts[hash]++
-		if key := hash + strconv.Itoa(counts[hash]); g.isRecorded[key] {
+		key, undeliveredCount := hash+strconv.Itoa(counts[hash]), new(atomic.Int64)
+		samplesHash := g.hashSamples(key, evaluationTime)
+		if _, isDelivered := slices.BinarySearch(deliveredSamples, samplesHash); isDelivered {
+			g.isRecorded[key] = true
+			g.undeliveredCounts.Store(samplesHash, undeliveredCount)
+		}
+		if g.isRecorded[key] {
 			outcomes[index] = g.evaluateRule(ctx, rule, evaluationTime, func([]logql.Series, func()) error { return nil })
-		} else {
-			outcomes[index], g.isRecorded[key] = g.evaluateRecordingRule(ctx, rule, evaluationTime)
+		} else if outcomes[index], g.isRecorded[key] = g.evaluateRecordingRule(ctx, rule, evaluationTime, undeliveredCount); g.isRecorded[key] {
+			g.undeliveredCounts.Store(samplesHash, undeliveredCount)
 		}
 	}
 }
 
+// hashSamples identifies, on every node, the samples at evaluationTime of the rule that has key in isRecorded.
+func (g *groupRunner) hashSamples(key string, evaluationTime time.Time) uint64 {
+	return xxh3.HashStringSeed(g.deletionID+g.store.key+key, uint64(evaluationTime.UnixNano()))
+}
+
+// listDeliveredSamples returns encodedCopy.DeliveredSamples.
+func (t *tenantRunner) listDeliveredSamples() (hashes []uint64) {
+	for _, g := range t.getGroups() {
+		for key, value := range g.undeliveredCounts.Range {
+			if value.(*atomic.Int64).Load() == 0 {
+				hashes = append(hashes, key.(uint64))
+			}
+		}
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
 // evaluateRecordingRule queues the samples for each receiver. isRecorded is false after an error, or without series.
-func (g *groupRunner) evaluateRecordingRule(ctx context.Context, rule Rule, evaluationTime time.Time) (outcome ruleOutcome, isRecorded bool) {
+func (g *groupRunner) evaluateRecordingRule(ctx context.Context, rule Rule, evaluationTime time.Time, undeliveredCount *atomic.Int64,
+) (outcome ruleOutcome, isRecorded bool) {
 	failureCount, hasSeries := new(atomic.Int64), false
 	outcome = g.evaluateRule(ctx, rule, evaluationTime, func(series []logql.Series, _ func()) error {
 		hasSeries = len(series) > 0
@@ -73,7 +100,8 @@ func (g *groupRunner) evaluateRecordingRule(ctx context.Context, rule Rule, eval
 				return err
 			}
 			for _, endpoint := range endpoints {
-				g.queueSamples(ctx, endpoint, &sampleRequest{body: body, startTime: g.startTime, failureCount: failureCount})
+				undeliveredCount.Add(1)
+				g.queueSamples(ctx, endpoint, &sampleRequest{body: body, startTime: g.startTime, failureCount: failureCount, undeliveredCount: undeliveredCount})
 			}
 		}
 		return nil
@@ -116,6 +144,9 @@ func (g *groupRunner) sendSamples(ctx context.Context, queue *sampleQueue) (time
 	err := g.deliver(ctx, operationSendSamples, queue.endpoint, http.Header{
 		"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}, "X-Prometheus-Remote-Write-Version": {"0.1.0"},
 	}, request.body)
+	if err == nil {
+		request.undeliveredCount.Add(-1)
+	}
 	isRetried := errors.Is(err, errUnavailableReceiver)
 	if queue.finishAttempt(request, err != nil, isRetried); isRetried {
 		return 0, err

@@ -18,7 +18,9 @@ type sampleRequest struct {
 	startTime time.Time
 	// failureCount counts the requests of the rule's evaluation that have isFailed.
 	failureCount *atomic.Int64
-	isFailed     bool
+	// undeliveredCount counts the requests of the rule's evaluation that their receiver has not accepted.
+	undeliveredCount *atomic.Int64
+	isFailed         bool
 }
 
 func (r *sampleRequest) setFailed(isFailed bool) {

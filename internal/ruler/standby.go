@@ -40,7 +40,9 @@ const (
 	maxCopyAge = time.Minute
 	// maxCopyResponseBytes is the size from which a response takes no further copy.
 	maxCopyResponseBytes = 2 << 20
-	copyQuotaDivisor     = 32
+	// maxDeliveredSampleCount is the number of hashes from which a response takes no further DeliveredSamples.
+	maxDeliveredSampleCount = 1 << 16
+	copyQuotaDivisor        = 32
 )
 
 type copyRequest struct {
@@ -61,7 +63,12 @@ type encodedCopy struct {
 	RulesVersion uint64 `cbor:"3,keyasint,omitempty" since:"2"`
 	// IsRulesOnly marks a held copy that answers RunningVersions. Its alerts may be an earlier state of the caller.
 	IsRulesOnly bool `cbor:"4,keyasint,omitempty" since:"2"`
+	// DeliveredSamples has, in ascending order, hashSamples of the latest evaluation of each rule whose samples all receivers have
+	// accepted. It changes in every interval, so Digest does not cover it.
+	DeliveredSamples []uint64 `cbor:"5,keyasint,omitempty" since:"2"`
 }
+
+func (e encodedCopy) measureBytes() int { return len(e.Data) + 8*len(e.DeliveredSamples) }
 
 type tenantCopy struct {
 	DeletionID string `json:"deletion_id"`
@@ -159,7 +166,7 @@ func (g *groupRunner) markUnsentResolutions(evaluated *evaluatedAlerts) (resolut
 
 // serveCopies returns a copy of the tenants of request that this node evaluates.
 func (r *Ruler) serveCopies(ctx context.Context, request copyRequest) (map[string]encodedCopy, error) {
-	copies, size := map[string]encodedCopy{}, 0
+	copies, size, sampleCount := map[string]encodedCopy{}, 0, 0
 	for tenant, knownDigest := range request.KnownDigests {
 		runner := (*r.runners.Load())[tenant]
 		if runner == nil || runner.getGroups() == nil || runner.hasOtherOwner() || r.hasHandedOver() {
@@ -171,6 +178,10 @@ func (r *Ruler) serveCopies(ctx context.Context, request copyRequest) (map[strin
 			continue
 		}
 		if encoded, isComplete := runner.encodeCopy(ctx, knownDigest, size < maxCopyResponseBytes); isComplete {
+			if sampleCount < maxDeliveredSampleCount {
+				encoded.DeliveredSamples = runner.listDeliveredSamples()
+				sampleCount += len(encoded.DeliveredSamples)
+			}
 			copies[tenant], size = encoded, size+len(encoded.Data)
 		}
 	}
@@ -291,6 +302,9 @@ func (r *Ruler) updateHeldCopies(received map[string]encodedCopy) {
 		case encoded.Data != nil:
 			h.byTenant[tenant] = heldCopy{encoded, time.Now()}
 		case held.Digest == encoded.Digest:
+			if encoded.DeliveredSamples != nil {
+				held.DeliveredSamples = encoded.DeliveredSamples
+			}
 			h.byTenant[tenant] = heldCopy{held.encodedCopy, time.Now()}
 		}
 	}
@@ -299,14 +313,14 @@ func (r *Ruler) updateHeldCopies(received map[string]encodedCopy) {
 		if time.Since(held.confirmationTime) > maxCopyAge || !r.isActive(tenant) {
 			delete(h.byTenant, tenant)
 		} else {
-			size += int64(len(held.Data))
+			size += int64(held.measureBytes())
 		}
 	}
 	if capacity := r.config.Memory.GetBudgetBytes() / copyQuotaDivisor; size > capacity {
-		compareSizes := func(a, b string) int { return len(h.byTenant[b].Data) - len(h.byTenant[a].Data) }
+		compareSizes := func(a, b string) int { return h.byTenant[b].measureBytes() - h.byTenant[a].measureBytes() }
 		for tenants := slices.SortedFunc(maps.Keys(h.byTenant), compareSizes); size > capacity; tenants = tenants[1:] {
 			held := h.byTenant[tenants[0]]
-			size, held.Data = size-int64(len(held.Data)), nil
+			size, held.Data, held.DeliveredSamples = size-int64(held.measureBytes()), nil, nil
 			h.byTenant[tenants[0]] = held
 		}
 	}
@@ -343,7 +357,9 @@ func (r *Ruler) updateHeldRules(ctx context.Context, tenant string) {
 			updated.Groups = append(updated.Groups, *item)
 		}
 	}
-	r.updateHeldCopies(map[string]encodedCopy{tenant: {Digest: held.Digest, Data: updated.encode(), RulesVersion: current.Version}})
+	r.updateHeldCopies(map[string]encodedCopy{tenant: {
+		Digest: held.Digest, Data: updated.encode(), RulesVersion: current.Version, DeliveredSamples: held.DeliveredSamples,
+	}})
 }
 
 // readInitialETag returns "" unless the object at key is that of resetAlerts, and can be read.
