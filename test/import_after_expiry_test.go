@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringlog/internal/client"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 )
 
@@ -42,5 +41,12 @@ func TestFilteredImportOfALargeTieAfterAnExpiryStoresNoLineAgain(t *testing.T) {
 		return nil
 	}
 	requireNoError(t, importTwice("unexpired"))
-	knownbug.Expect(t, "A filtered import after an expiry can repeat a large tie", func() error { return importTwice("expired") })
+	requireNoError(t, importTwice("expired"))
+
+	// An equal line of another source is another event.
+	cluster.getClient(t, 0, "other").push(newStream(labels{"app": "a"}, baseTime.Add(offset), fmt.Sprint("paid", 0, strings.Repeat("x", 10_000))))
+	if _, err := f.importRows("expired", exportTie("other", "")); err == nil || !strings.Contains(err.Error(), "stored more often") {
+		t.Errorf("the import has the error %v; expected a report of the equal line", err)
+	}
+	requireEqual(t, lineCount+1, strings.Count(exportTie("expired", ""), `"line":`))
 }

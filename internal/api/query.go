@@ -118,6 +118,12 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 	if parameters.err != nil {
 		return parameters.err
 	}
+	if logRequest.ListsIdentities {
+		var err error
+		if logRequest.Expiries, err = logql.CompileDeletions(s.Tenants.GetExpiryDeletions(tenantID)); err != nil {
+			return err
+		}
+	}
 	result, err := s.Querier.Logs.QueryLogs(request.Context(), logRequest)
 	if err != nil {
 		return err

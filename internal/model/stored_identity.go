@@ -13,6 +13,10 @@ const StoredIdentityName = "#identity"
 // StoredMetadataPrefix precedes the stored name of each metadata pair among those parsed labels. A query's other names are ambiguous.
 const StoredMetadataPrefix = "#metadata_"
 
+// PushedOriginName is the parsed label with the hexadecimal origin that a push must now assign, so that the exemption from an expiry
+// gives it the stored one. It is absent if the two are equal.
+const PushedOriginName = "#pushed_origin"
+
 // StoredIdentity is the part of an entry's identity that its content does not show.
 type StoredIdentity struct {
 	Origin     uint64

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"ringlog/internal/client"
@@ -36,6 +37,8 @@ type copyFinder struct {
 type storedCopy struct {
 	contentKey
 	identity model.StoredIdentity
+	// pushedOrigin is identity.Origin before the exemption from an expiry.
+	pushedOrigin uint64
 	// pushedMetadata is that of a resend: the stored pairs, the level and the identity.
 	pushedMetadata model.Labels
 }
@@ -50,7 +53,11 @@ func newStoredCopy(line string, metadata, parsed model.Labels) (_ *storedCopy, h
 		}
 	}
 	identity, hasIdentity := model.ParseStoredIdentity(identityText)
-	return &storedCopy{contentKey{hashEntry(line, metadata), hashPairs(metadata), level}, identity, pushed}, hasIdentity
+	pushedOrigin, err := strconv.ParseUint(parsed.Get(model.PushedOriginName), 16, 64)
+	if err != nil {
+		pushedOrigin = identity.Origin
+	}
+	return &storedCopy{contentKey{hashEntry(line, metadata), hashPairs(metadata), level}, identity, pushedOrigin, pushed}, hasIdentity
 }
 
 // contentKey distinguishes the entries of a tie. level is noLevel for all of them if a row has none.
@@ -138,7 +145,10 @@ func (f *copyFinder) matchTie(rows []importedEntry, stored []*storedCopy, source
 	})
 	if !rows[0].hasFineTimestamp() && (!hasFineClock || !isEqualTie) {
 		isSameEvent = func(found *storedCopy) bool {
-			return f.getSourceOrigins(source)[found.identity.Origin] || found.identity.Origin <= uint64(model.LevelCount)
+			// A repair can add an expiry from which an earlier copy was not exempted.
+			return slices.ContainsFunc([]uint64{found.pushedOrigin, found.identity.Origin}, func(origin uint64) bool {
+				return f.getSourceOrigins(source)[origin] || origin <= uint64(model.LevelCount)
+			})
 		}
 	}
 
@@ -176,7 +186,7 @@ func (f *copyFinder) matchTie(rows []importedEntry, stored []*storedCopy, source
 		switch {
 		case len(equal.copies) >= equal.rowCount:
 			row.setStoredCopy(equal.copies[index])
-		case index < len(equal.copies) && equal.copies[index].identity.Origin != push.HashIdempotencyKey(row.getPartKey(source)):
+		case index < len(equal.copies) && equal.copies[index].pushedOrigin != push.HashIdempotencyKey(row.getPartKey(source)):
 			err = errRepeatedTie
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/block"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
@@ -53,6 +54,8 @@ type Request struct {
 	ListsRemovedNames bool
 	// ListsIdentities gives each entry the parsed labels model.StoredIdentityName and model.StoredMetadataPrefix.
 	ListsIdentities bool
+	// Expiries holds the deletions from which pushes are exempt. With ListsIdentities, the entries in their ranges get model.PushedOriginName.
+	Expiries block.Exclusions
 }
 
 // Result is the answer to a Request.
@@ -98,7 +101,7 @@ func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result
 	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery) error {
 		output := materializer{
 			logQuery: running, pipeline: request.Query.WithCurrentTime(request.CurrentTime).Log,
-			listsRemovedNames: request.ListsRemovedNames, listsIdentities: request.ListsIdentities,
+			listsRemovedNames: request.ListsRemovedNames, listsIdentities: request.ListsIdentities, expiries: request.Expiries,
 		}
 		err := running.findEntries(ctx, &request, func(page []*candidate) error { return output.addPage(ctx, page) })
 		if err != nil {

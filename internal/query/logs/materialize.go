@@ -3,7 +3,9 @@ package logs
 import (
 	"context"
 	"slices"
+	"strconv"
 
+	"ringlog/internal/block"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
@@ -17,8 +19,9 @@ type materializer struct {
 	*logQuery
 	pipeline *logql.Pipeline
 	entries  []logql.Entry
-	// listsRemovedNames and listsIdentities are those of the Request.
+	// listsRemovedNames, listsIdentities and expiries are those of the Request.
 	listsRemovedNames, listsIdentities bool
+	expiries                           block.Exclusions
 	// The size of the result is the greater of two estimates: with the stored keys and metadata, and with the decoded labels.
 	storedBytes, decodedBytes int64
 }
@@ -64,7 +67,7 @@ func (m *materializer) addEntry(processor *logql.Processor, found *candidate) er
 		return err
 	}
 	if m.listsIdentities {
-		entry.Parsed = append(listIdentityLabels(found.getEntry()), entry.Parsed...)
+		entry.Parsed = append(m.listIdentityLabels(found.Key, found.getEntry()), entry.Parsed...)
 	}
 	m.entries = append(m.entries, entry)
 	m.storedBytes += sumSizes(found) + int64(len(entry.Line)-len(found.Entry.Line))
@@ -74,10 +77,15 @@ func (m *materializer) addEntry(processor *logql.Processor, found *candidate) er
 }
 
 // listIdentityLabels returns the labels of Request.ListsIdentities. They are sorted, and precede all valid names.
-func listIdentityLabels(entry *model.Entry) model.Labels {
+func (m *materializer) listIdentityLabels(key model.StreamKey, entry *model.Entry) model.Labels {
 	labels := model.Labels{{Name: model.StoredIdentityName, Value: model.StoredIdentity{Origin: entry.Origin, Occurrence: entry.Occurrence}.String()}}
 	for name, value := range entry.Metadata.All() {
 		labels = append(labels, model.Label{Name: model.StoredMetadataPrefix + string(name), Value: string(value)})
+	}
+	// The exemption is an XOR, so a second one restores the origin.
+	pushed := []model.Entry{*entry}
+	if m.expiries.ExemptEntries(model.Run{Key: key, Entries: pushed}); pushed[0].Origin != entry.Origin {
+		labels = append(labels, model.Label{Name: model.PushedOriginName, Value: strconv.FormatUint(pushed[0].Origin, 16)})
 	}
 	return labels
 }
