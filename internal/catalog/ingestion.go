@@ -1,6 +1,10 @@
 package catalog
 
-import "context"
+import (
+	"context"
+
+	"ringlog/internal/model"
+)
 
 // IngestionCounter is the size of the distinct entries that a tenant has published, plus that of the duplicates that its manifest
 // lists. It changes in the same conditional PUT as the objects, so no failure makes the two disagree.
@@ -24,6 +28,24 @@ type CreditFunc func(ctx context.Context, current *Manifest, change Change) (Cre
 
 // GetIngestionCounter returns the counter as of m.
 func (m *Manifest) GetIngestionCounter() IngestionCounter { return m.snapshot.Value.Ingestion }
+
+// LimitCredit returns creditBytes, the Credit of a publication, or the counted bytes that m no longer lists if those are fewer. A copy
+// of any other entry raises the counter to at most the size of the distinct entries.
+func (m *Manifest) LimitCredit(ctx context.Context, creditBytes int64) int64 {
+	current := &m.snapshot.Value
+	// A rebuilt root, and one with an unknown expiry, has entries that it has not counted. Any other expiry rarely leaves a lower limit.
+	if creditBytes <= 0 || current.Ingestion.ResetVersion != 0 || len(current.Expiries) > 0 {
+		return creditBytes
+	}
+	removedBytes := current.Ingestion.RawBytes
+	if err := m.VisitObjects(ctx, model.AllTime, func(object *Object) bool {
+		removedBytes -= object.Section.RawBytes
+		return true
+	}); err != nil {
+		return creditBytes
+	}
+	return min(creditBytes, max(0, removedBytes))
+}
 
 // SumRawBytes returns the size of the entries of objects.
 func SumRawBytes(objects []Object) (rawBytes int64) {

@@ -494,3 +494,27 @@ func TestLinesThatAreDeletedBeforeTheFirstCommitAfterTheFinalizationCount(t *tes
 		})
 	})
 }
+
+// Each deletion is irrevocable before the publication, and a root without a record cannot tell whether it has been applied.
+func TestUsageOmitsNoMoreThanTheManifestHasLost(t *testing.T) {
+	for _, hasRemoval := range []bool{false, true} {
+		runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+			f.versions = version.NewGate(version.Supported)
+			old := f.newLines("old", 10, 3*time.Hour)
+			oldBytes := f.sentBytes
+			f.publishRecords(old)
+			f.publishRecords(old, f.newLines("kept", 10, 3*time.Hour))
+			requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+			if hasRemoval {
+				removals["line filter"](f)
+			}
+			f.deletions = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}
+			if f.publishRecords(f.newLines("new", 1000, time.Minute)); hasRemoval {
+				f.sentBytes -= oldBytes
+			}
+			f.requireExactUsage()
+			f.publishRecords(old)
+			f.requireExactUsage()
+		})
+	}
+}

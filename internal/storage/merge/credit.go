@@ -203,7 +203,7 @@ func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.
 		creditBytes = p.selectedBytes
 	}
 	p.rejectionCounts.Delete(tenant)
-	return catalog.Credit{RawBytes: creditBytes, IsUpperBound: true}, nil
+	return catalog.Credit{RawBytes: current.LimitCredit(ctx, creditBytes), IsUpperBound: true}, nil
 }
 
 // shouldFailCommit reports whether to repeat the publication of tenant after err, instead of omitting lines. It counts a rejection.
