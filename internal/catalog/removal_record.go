@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -155,4 +156,30 @@ func (s *Store) editRemovalRecord(current *root, edit func(*RemovalRecord)) *Rem
 	record := current.getRemovalRecord(s.environment.Now())
 	edit(&record)
 	return &record
+}
+
+// RecordRemovals gives the root of tenant a record, if it needs one and may have it. readPurgeTime follows each read of the root, and
+// returns a RemovalRecord.PurgeTime for all purges so far.
+func (s *Store) RecordRemovals(ctx context.Context, tenant string, readPurgeTime func(context.Context) (int64, error)) error {
+	if s.isFeatureActive == nil || !s.isFeatureActive(RemovalRecordFeature) {
+		return nil
+	}
+	needsRecord := func(m *Manifest) bool { return !m.HasRemovalRecord() && m.snapshot.Value.mayHaveRemovals() }
+	manifest, err := s.ReadManifest(ctx, tenant)
+	if err != nil || !needsRecord(manifest) {
+		return err
+	}
+	_, err = manifest.update(ctx, func(current *Manifest, _ bool) (*root, error) {
+		if !needsRecord(current) {
+			return nil, nil
+		}
+		purgeTime, err := readPurgeTime(ctx)
+		if err != nil {
+			return nil, err
+		}
+		next := current.snapshot.Value
+		next.Removals = s.editRemovalRecord(&next, func(record *RemovalRecord) { record.PurgeTime = purgeTime })
+		return &next, nil
+	})
+	return err
 }

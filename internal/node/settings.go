@@ -63,6 +63,12 @@ func (n *node) recordSettings(ctx context.Context, s *services) error {
 			}
 			return !manifest.GetRemovalRecord().PurgedRange.IsEmpty()
 		},
+		RecordRemovals: func(ctx context.Context, tenantID string, readPurgeTime func(context.Context) (int64, error)) error {
+			if n.runningServices.Load() != s {
+				return tenant.ErrNotStarted
+			}
+			return s.catalog.RecordRemovals(ctx, tenantID, readPurgeTime)
+		},
 	}
 	err := n.retryStartStep(ctx, "record the retentions", func(ctx context.Context) error { return s.tenants.Start(ctx, n.access.Mode) })
 	if err == nil && n.access.Mode == tenant.AuthToken && s.tenants.GetAuthMode() == tenant.AuthHeader {

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,6 +73,7 @@ func (r *Registry) CountDueRequests(now time.Time) map[string]int {
 
 // StartErasure makes the requests irrevocable whose cancel period has ended at now, which the bucket has confirmed.
 func (r *Registry) StartErasure(ctx context.Context, now time.Time) (Erasure, error) {
+	r.recordRemovals(ctx, slices.Collect(maps.Keys(r.content.Load().selectLifecycles(newDueCondition(now)))), now)
 	err := r.update(ctx, func(t *transaction) error {
 		if t.root.Value.Suspension == suspendedByRepair {
 			return errors.New("the repaired settings may have a delete request that was canceled; review them, and run 'ringlog admin tenant apply-retention'")

@@ -48,6 +48,8 @@ type StoredEntries struct {
 	FindHarmlessCutoff func(ctx context.Context, tenant string, deletion model.Deletion) (int64, error)
 	// MayHaveRemovals, if not nil, reports whether tenant has a readable manifest with a catalog.RemovalRecord.PurgedRange.
 	MayHaveRemovals func(ctx context.Context, tenant string) bool
+	// RecordRemovals, if not nil, is that of catalog.Store.
+	RecordRemovals func(ctx context.Context, tenant string, readPurgeTime func(context.Context) (int64, error)) error
 }
 
 // listNewDeletions returns those of the recorded expiries of tenant that no longer retention has followed yet.

@@ -6,13 +6,51 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/parallel"
 	"ringlog/internal/version"
 )
 
 var replacedRequestsFeature = version.Feature{Name: "the requests that the deletion of a tenant replaces", Version: 2}
 
-// deletionPublicationTimeout bounds how long PublishBeforeTenantDeletion delays the deletion.
-const deletionPublicationTimeout = 10 * time.Second
+const (
+	// deletionPublicationTimeout bounds how long PublishBeforeTenantDeletion and recordRemovals delay a deletion.
+	deletionPublicationTimeout = 10 * time.Second
+	// maxConcurrentRemovalRecords bounds the calls of StoredEntries.RecordRemovals.
+	maxConcurrentRemovalRecords = 32
+)
+
+// recordRemovals lets the manifests of tenants tell that they have no purge of a request that is still cancelable, or created from now on.
+// It precedes the commit that makes such a request irrevocable. A failure prevents no deletion.
+func (r *Registry) recordRemovals(ctx context.Context, tenants []string, now time.Time) {
+	if r.StoredEntries.RecordRemovals == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, deletionPublicationTimeout)
+	defer cancel()
+	if err := (parallel.Runner{}).RunTasks(len(tenants), maxConcurrentRemovalRecords, func(index int) error {
+		return r.StoredEntries.RecordRemovals(ctx, tenants[index], func(ctx context.Context) (int64, error) {
+			err := r.Refresh(ctx)
+			return r.GetLifecycle(tenants[index]).computePurgeTime(now), err
+		})
+	}); err != nil {
+		r.logger.Warn("the usage may omit the unpublished lines that a deletion selects", "tenant_count", len(tenants), "error", err)
+	}
+}
+
+// computePurgeTime returns a time, in Unix microseconds, that precedes the creation of no irrevocable request. If that allows, it
+// precedes now and the creation of all other requests.
+func (l Lifecycle) computePurgeTime(now time.Time) int64 {
+	purgeTime := now.UnixMicro() - 1
+	for _, request := range l.DeleteRequests {
+		if !request.IsIrrevocable {
+			purgeTime = min(purgeTime, request.Created.UnixMicro()-1)
+		}
+	}
+	for _, deletion := range l.ListIrrevocableDeletionsWithTimes() {
+		purgeTime = max(purgeTime, deletion.Created)
+	}
+	return purgeTime
+}
 
 // PublishBeforeTenantDeletion publishes the acknowledged entries if tenant may have had removals. Unless those are recorded, a later
 // publication cannot tell a backdated entry from a copy of a removed one, and omits it from the usage. A failure prevents no deletion.
@@ -22,6 +60,7 @@ func (r *Registry) PublishBeforeTenantDeletion(ctx context.Context, tenant strin
 	}
 	ctx, cancel := context.WithTimeout(ctx, deletionPublicationTimeout)
 	defer cancel()
+	r.recordRemovals(ctx, []string{tenant}, getTime())
 	// A rebuilt manifest has an unknown expiry, which counts as a removal although the settings have no deletion.
 	mayHaveRemovals := r.StoredEntries.MayHaveRemovals
 	if len(r.GetDeletions(tenant, getTime)) == 0 && (mayHaveRemovals == nil || !mayHaveRemovals(ctx, tenant)) {

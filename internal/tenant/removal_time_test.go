@@ -64,6 +64,32 @@ func TestTenantDeletionKeepsTheReplacedRequestsUntilItIsProcessed(t *testing.T) 
 	}
 }
 
+func TestRemovalsAreRecordedBeforeARequestBecomesIrrevocable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := newExpiryStore(t), t.Context()
+		var purgeTimes, expected []int64
+		s.StoredEntries.Publish = func(context.Context) error { return nil }
+		s.StoredEntries.RecordRemovals = func(ctx context.Context, _ string, readPurgeTime func(context.Context) (int64, error)) error {
+			purgeTime, err := readPurgeTime(ctx)
+			purgeTimes = append(purgeTimes, purgeTime)
+			return errors.Join(err, errors.New("injected failure"))
+		}
+		created := time.Now()
+		// The second request is from a node whose clock is behind.
+		for index, query := range []string{`{app="shop"}`, `{app="test"}`} {
+			_, err := s.AddDeleteRequest(ctx, "acme", model.Deletion{Query: query}, created.Add(-time.Duration(index)*time.Second))
+			requireNoError(t, err)
+			started, err := s.StartErasure(ctx, created.Add(2*defaultCancelPeriod))
+			requireNoError(t, err)
+			checkEqual(t, index+1, len(started.Tenants["acme"].ListIrrevocableDeletions()))
+			expected = append(expected, created.UnixMicro()-1+int64(index))
+		}
+		time.Sleep(time.Hour)
+		s.PublishBeforeTenantDeletion(ctx, "acme", time.Now)
+		checkEqual(t, append(expected, time.Now().UnixMicro()-1), purgeTimes)
+	})
+}
+
 // Before cluster version 2, the usage omits all entries that are published after the deletion.
 func TestTenantDeletionInTheFirstClusterVersionFollowsASlowPublication(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

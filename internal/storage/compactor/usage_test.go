@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/status"
@@ -479,19 +478,19 @@ func TestPermanentlyRejectedReadBlocksNoPublication(t *testing.T) {
 func TestLinesThatAreDeletedBeforeTheFirstCommitAfterTheFinalizationCount(t *testing.T) {
 	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
 		f.versions = version.NewGate(version.Supported)
-		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
+		old := f.newLines("old", 10, 3*time.Hour)
+		f.publishRecords(old)
 		removals["line filter"](f)
 		f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
 		time.Sleep(time.Hour)
+		requireNoError(t, f.flusher.store.RecordRemovals(t.Context(), billedTenant, func(context.Context) (int64, error) {
+			return f.deletions[0].Created, nil
+		}))
 		f.deletions = append(f.deletions, model.Deletion{Query: `{pod="api"} |= "new"`, TimeRange: model.AllTime, Created: time.Now().UnixMicro()})
 		f.publishRecords(f.newLines("new", 10, time.Minute))
-		f.requireOmissionCount(1)
-		knownbug.Expect(t, "An idle tenant's deleted lines are omitted from the usage after an upgrade", func() error {
-			if actual := f.measureUsage().TotalBytes; actual < f.sentBytes {
-				return fmt.Errorf("%d bytes are counted, expected %d", actual, f.sentBytes)
-			}
-			return nil
-		})
+		f.requireOmissionCount(0)
+		f.publishRecords(old)
+		f.requireExactUsage()
 	})
 }
 
