@@ -20,6 +20,8 @@ A deletion from before `finalize-upgrade` has no such record. For one that `b4d8
 2. The previous owner has no rules. The tenant is deleted and resumed, the next owner stores that group as version 1, and both are copied.
 
 So a salvage could only remove the rules of every tenant that was ever resumed. It keeps them, and they send nothing until `admin rules confirm`.
+Two more designs were rejected, by reading. A suspension of each such tenant makes its agents drop new lines, also in the usual second history. The modification time of
+the copied rules can show the first history, but a further copy resets it, and a clock that is behind would erase the next owner's rules.
 
 **Tests.** `TestBackupGivesTheNextOwnerNoRulesOfThePreviousOne`, `TestBackupThatIsPausedAcrossAChangeOfTheOwnerRestoresConsistentRules`,
 `TestSalvageGivesTheNextOwnerNoRulesOfThePreviousOne`.
