@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"ringlog/internal/catalog"
 	"ringlog/internal/block"
+	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
