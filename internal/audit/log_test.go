@@ -267,3 +267,20 @@ func TestSaveBesideAStalledPutFollowsTheEndOfRefusals(t *testing.T) {
 		require.Equal(t, true, time.Since(refusalEnd) <= firstHedgeDelay)
 	})
 }
+
+func TestSaveEndsIfEachPutFailsSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, objects, _ := newTestLog()
+		objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, _ func() error) error {
+			select {
+			case <-time.After(2 * time.Second):
+			case <-ctx.Done():
+			}
+			return bucket.ErrRejected
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		written := newBatches([]Entry{{Time: time.Now(), Action: "first"}}, batch{})[0]
+		require.Equal(t, true, errors.Is(written.writeEntries(ctx, objects), bucket.ErrRejected))
+	})
+}

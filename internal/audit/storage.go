@@ -60,33 +60,44 @@ func (b *batch) canAddEntry(added Entry) bool {
 const firstHedgeDelay = 500 * time.Millisecond
 
 // writeEntries returns once an attempt has succeeded or found damage, or all have failed. It cancels none before, since the bucket may
-// only be slow.
+// only be slow. Further attempts start only beside one from before the first failure, so slow failures cannot prolong it.
 func (b *batch) writeEntries(ctx context.Context, store bucket.Bucket) error {
 	type result struct {
-		written batch
-		err     error
+		written        batch
+		err            error
+		followsFailure bool
 	}
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result)
 	startAttempt := time.After(0)
-	for delay, runningCount := firstHedgeDelay, 0; ; {
+	// initialCount counts the running attempts that have started before the first failure.
+	runningCount, initialCount, hasFailed := 0, 0, false
+	for delay := firstHedgeDelay; ; {
 		select {
 		case <-startAttempt:
 			startAttempt, delay, runningCount = time.After(delay), 2*delay, runningCount+1
-			go func(written batch) {
+			if !hasFailed {
+				initialCount++
+			}
+			go func(written batch, followsFailure bool) {
 				err := written.runWriteAttempt(attemptContext, store)
 				select {
-				case results <- result{written, err}:
+				case results <- result{written, err, followsFailure}:
 				case <-attemptContext.Done():
 				}
-			}(*b)
+			}(*b, hasFailed)
 		case ended := <-results:
 			if runningCount--; ended.err == nil || document.IsDamage(ended.err) || runningCount == 0 {
 				*b = ended.written
 				return ended.err
 			}
-			startAttempt, delay = time.After(firstHedgeDelay), 2*firstHedgeDelay
+			if !ended.followsFailure {
+				initialCount--
+			}
+			if startAttempt, hasFailed = nil, true; initialCount > 0 {
+				startAttempt, delay = time.After(firstHedgeDelay), 2*firstHedgeDelay
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -117,7 +128,7 @@ func readEntries(ctx context.Context, store bucket.Bucket, key string) ([]Entry,
 
 // ListKeys returns the key of each object with entries.
 func ListKeys(ctx context.Context, store bucket.Bucket) ([]string, error) {
-	return listKeysUnder(ctx, store, KeyPrefix)
+	return listKeysUnder(bucket.WithRepeatedReads(ctx), store, KeyPrefix)
 }
 
 func listKeysUnder(ctx context.Context, store bucket.Bucket, prefix string) (keys []string, err error) {

@@ -10,4 +10,7 @@
 **Later.** A second tester (a model) showed that the delay between attempts kept doubling beside a stalled one. After 4.5 s of refusals, `admin token create` took 2.8 s instead of 0.1 s.
 A failure now resets that delay, which costs up to two attempts a second during the refusals.
 
-**Tests.** `TestFailedAttemptDoesNotCancelASlowPut`, `TestSaveBesideAStalledPutFollowsTheEndOfRefusals`.
+A third tester (a model) found a regression of that: if each attempt failed after a second or more, another was always running, and `admin token create` never returned.
+Further attempts now start only beside one from before the first failure.
+
+**Tests.** `TestFailedAttemptDoesNotCancelASlowPut`, `TestSaveBesideAStalledPutFollowsTheEndOfRefusals`, and `TestSaveEndsIfEachPutFailsSlowly`, which failed without its fix.
