@@ -41,8 +41,9 @@ func VerifyReads(store Bucket) Bucket { return verifiedReads{store} }
 
 type repeatedReadsKey struct{}
 
-// WithRepeatedReads returns a context in which ReadRange repeats its request until two responses are equal. It is for callers that
-// copy bytes without decoding them, or that report, skip or delete a corrupt object.
+// WithRepeatedReads returns a context in which ReadRange repeats its request until two responses are equal, and List compares
+// two listings. It is for callers that copy bytes without decoding them, that report, skip or delete a corrupt object, or that would
+// omit data if a listing lacked a key.
 func WithRepeatedReads(ctx context.Context) context.Context {
 	return context.WithValue(ctx, repeatedReadsKey{}, true)
 }

@@ -117,7 +117,7 @@ func (s *Store) listPartitions(ctx context.Context) (partitions []model.Partitio
 
 // ListPartitionLevel0 returns the stored level-0 objects of one partition.
 func (s *Store) ListPartitionLevel0(ctx context.Context, partition model.PartitionID) (stored []Level0Info, err error) {
-	err = s.bucket.List(ctx, formatLevel0Prefix(partition), func(info bucket.ObjectInfo) error {
+	err = s.bucket.List(bucket.WithRepeatedReads(ctx), formatLevel0Prefix(partition), func(info bucket.ObjectInfo) error {
 		if _, id, isValid := ParseLevel0Key(info.Key); isValid {
 			stored = append(stored, Level0Info{info, partition, id})
 		}

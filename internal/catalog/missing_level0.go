@@ -32,7 +32,7 @@ func (s *Store) ReadMissingLevel0(ctx context.Context, partition model.Partition
 // ListMissingLevel0 is ReadMissingLevel0 for every partition. With an error, it returns the results of the readable markers.
 func (s *Store) ListMissingLevel0(ctx context.Context) (Level0Set, error) {
 	var partitions []model.PartitionID
-	err := s.bucket.List(ctx, markerPrefix+ledgerPrefix, func(info bucket.ObjectInfo) error {
+	err := s.bucket.List(bucket.WithRepeatedReads(ctx), markerPrefix+ledgerPrefix, func(info bucket.ObjectInfo) error {
 		if partition, isLedger := ParseLedgerKey(strings.TrimPrefix(info.Key, markerPrefix)); isLedger {
 			partitions = append(partitions, partition)
 		}

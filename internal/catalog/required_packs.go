@@ -12,7 +12,7 @@ import (
 // not marked yet, by which the caller may have skipped the objects that those packs replace.
 func (s *Store) ListRequiredPacks(ctx context.Context) (Level0Set, error) {
 	var sources []Source
-	if err := s.bucket.List(ctx, ledgerPrefix, func(info bucket.ObjectInfo) error {
+	if err := s.bucket.List(bucket.WithRepeatedReads(ctx), ledgerPrefix, func(info bucket.ObjectInfo) error {
 		if partition, isLedger := ParseLedgerKey(info.Key); isLedger {
 			sources = append(sources, Source{Partition: partition})
 		}

@@ -160,7 +160,7 @@ func (s *Store) allocateID(epoch uint64) ObjectID {
 // ListTenants returns the tenants that have a manifest, in key order. Every tenant with a data object has one.
 func (s *Store) ListTenants(ctx context.Context) ([]string, error) {
 	var tenants []string
-	err := s.bucket.List(ctx, manifestPrefix, func(info bucket.ObjectInfo) error {
+	err := s.bucket.List(bucket.WithRepeatedReads(ctx), manifestPrefix, func(info bucket.ObjectInfo) error {
 		if tenant, ok := ParseManifestKey(info.Key); ok {
 			tenants = append(tenants, tenant)
 		}

@@ -53,7 +53,7 @@ func addMarker[Value any](plain document.Document[Value]) document.VersionedWith
 // listMarkedNodes returns the latest start of each node ID, as the markers of the registrations record it.
 func listMarkedNodes(ctx context.Context, store bucket.Bucket) (nodes []Node, err error) {
 	const prefix = document.MarkerPrefix + registrationPrefix
-	err = store.List(ctx, prefix, func(info bucket.ObjectInfo) error {
+	err = store.List(bucket.WithRepeatedReads(ctx), prefix, func(info bucket.ObjectInfo) error {
 		id := model.NodeID(strings.TrimPrefix(info.Key, prefix))
 		marker, err := newRegistrationDocument(store, id, document.Environment{}).ReadMarker(ctx)
 		if marker.Value.Version > 0 {

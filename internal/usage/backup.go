@@ -48,7 +48,7 @@ func FinishRestore(ctx context.Context, store bucket.Bucket) error {
 
 // ListCounterKeys returns the key of each object with counters.
 func ListCounterKeys(ctx context.Context, store bucket.Bucket) (keys []string, err error) {
-	err = store.List(ctx, CounterPrefix, func(info bucket.ObjectInfo) error {
+	err = store.List(bucket.WithRepeatedReads(ctx), CounterPrefix, func(info bucket.ObjectInfo) error {
 		keys = append(keys, info.Key)
 		return nil
 	})

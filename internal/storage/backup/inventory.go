@@ -181,7 +181,7 @@ func decodeInventory(data []byte) (inventory Inventory, _ error) {
 
 // listInventories returns the numbers of the backups in a destination, in ascending order.
 func listInventories(ctx context.Context, store bucket.Bucket) (numbers []uint64, _ error) {
-	err := store.List(ctx, inventoryPrefix, func(info bucket.ObjectInfo) error {
+	err := store.List(bucket.WithRepeatedReads(ctx), inventoryPrefix, func(info bucket.ObjectInfo) error {
 		number, _ := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(info.Key, inventoryPrefix), inventorySuffix), 10, 64)
 		if number > 0 && formatInventoryKey(number) == info.Key {
 			numbers = append(numbers, number)

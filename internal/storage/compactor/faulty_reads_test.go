@@ -3,10 +3,12 @@ package compactor
 import (
 	"context"
 	"fmt"
+	"path"
 	"sync"
 	"testing"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/repair"
@@ -46,6 +48,22 @@ func TestCorruptResponsesAreNeitherReportedNorAbandonedNorCopied(t *testing.T) {
 		requireNoError(t, f.newCompactorWithConfig(Config{Store: newFaultyStore()}).Publish(t.Context(), unpublished))
 		requireNoError(t, f.newCompactorWithConfig(Config{Store: newFaultyStore()}).RebuildManifest(t.Context(), damagedTenant))
 		requireNoError(t, f.newCompactor().PublishDeferred(t.Context()))
+		f.requireEntries(1)
+	})
+}
+
+func TestCorruptListingOmitsNoObjectFromARebuildOrARecovery(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		newFaultyCompactor := func(key string) *Compactor {
+			faulty := &buckettest.FaultyListings{
+				Bucket: f.bucket, Prefix: path.Dir(key) + "/", InjectFault: func(info *bucket.ObjectInfo) { info.Key += "?" },
+			}
+			return f.newCompactorWithConfig(Config{Store: catalog.NewStore(catalog.Config{Bucket: bucket.VerifyReads(faulty)})})
+		}
+		flushed := f.flushTenants(1, 1)[0]
+		requireNoError(t, newFaultyCompactor(catalog.Level0Key(1, flushed.ID)).RecoverPartition(t.Context(), 1, nil))
+		f.requireEntries(1)
+		requireNoError(t, newFaultyCompactor(f.listObjects(damagedTenant)[0].Key()).RebuildManifest(t.Context(), damagedTenant))
 		f.requireEntries(1)
 	})
 }

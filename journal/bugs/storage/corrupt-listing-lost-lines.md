@@ -1,0 +1,17 @@
+# One corrupt listing made a rebuild lose lines, and a recovery omit them
+
+**Found by** an independent tester (a model), on the core. A proxy flipped one bit of a key in one listing. `admin rebuild` exited with 0, queries
+returned 20 of 30 lines, and garbage collection then deleted the intact object. A recovery after three lost disks returned 10 of 20 flushed lines. `b4d8a7ee` has both.
+
+**Cause.** [Verified reads](../../decisions/verified-reads.md) covered bodies and 404s, but not listings. The changed key got 404, which callers take for a concurrent deletion.
+
+**Fix.** With `bucket.WithRepeatedReads`, which rebuilds and salvages already set, a listing is sent twice. A listing of the single key decides where the two differ.
+It is now also set where one listing alone selects the level-0 objects of a partition, the tenants, the ledgers with missing objects or required packs, the registered nodes,
+the backups, and the audit and usage objects.
+
+**Not covered.** A fault that repeats exactly. The listings by which garbage collection, the erasure of a tenant's unlisted objects and the evaluators find their keys:
+an omission there lasts until the next listing.
+
+**Cost.** Those listings take twice the requests, and their result is held in memory. No format has changed.
+
+**Tests.** `TestCorruptListingOmitsNoObjectFromARebuildOrARecovery` and `TestRepeatedListingHidesOneFaultyResponse`, which failed without the fix, and `TestRepeatedListingEndsBesideAWriter`.
