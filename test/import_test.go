@@ -246,13 +246,17 @@ func TestImportFailsBeforeItReordersOrRepeatsLines(t *testing.T) {
 	f.pushTie("twice", "", 1, []string{"line", "line"})
 	f.pushTie("once", "key", 1, []string{"line"})
 	requireRefusal("once", "twice", "fewer equal lines")
+	// Only an agent's origin has a level that the server detects but does not imply.
+	const line = "10:00:00 uvicorn.error INFO connection opened"
+	f.pushTie("twice-detected", "", 1, []string{line, line})
+	f.pushTie("once-explicit", "", 1, []string{line}, model.Label{Name: model.DetectedLevelLabel, Value: "info"})
+	requireRefusal("once-explicit", "twice-detected", "fewer equal lines")
 }
 
-func TestImportWithoutTheScopeReadStoresNoLineAgain(t *testing.T) {
-	t.Parallel()
-	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+// startWriteOnlyGateway returns a fixture whose queries get 403.
+func (f importFixture) startWriteOnlyGateway() importFixture {
 	nodeURL, err := url.Parse(f.url)
-	requireNoError(t, err)
+	requireNoError(f.T, err)
 	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if strings.HasSuffix(request.URL.Path, "/push") {
@@ -261,10 +265,41 @@ func TestImportWithoutTheScopeReadStoresNoLineAgain(t *testing.T) {
 			http.Error(writer, "the token lacks the scope read", http.StatusForbidden)
 		}
 	}))
-	defer gateway.Close()
+	f.Cleanup(gateway.Close)
+	return importFixture{f.T, gateway.URL}
+}
+
+// Like a concurrent import, one without the scope read sees no line of the other.
+func TestImportsOfExportsWithDifferentFiltersStoreATieWithLevelsOnceAndInOrder(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	f := importFixture{t, cluster.Nodes[0].HTTPURL}
+	writeOnly := f.startWriteOnlyGateway()
+	pushLine := func(line, level string) {
+		f.pushTie("source", fmt.Sprint(rand.Uint64()), 1, []string{line}, model.Label{Name: model.DetectedLevelLabel, Value: level})
+	}
+	for _, pair := range [][2]string{{"paid", "fatal"}, {"details", ""}, {"declined", "error"}, {"paid", "info"}, {"paid", "fatal"}, {"details", ""}} {
+		pushLine(pair[0], pair[1])
+	}
+	for _, filter := range []string{"", ` |= "declined"`, ` |= "paid"`, ` | detected_level="info"`, ""} {
+		_, err := writeOnly.importRows("target", f.exportRange("source", `{app="a"}`+filter, 0, importedDuration))
+		requireNoError(t, err)
+		requireEqual(t, f.listRows("source"), f.listRows("target"))
+	}
+	// The tenant then has only some of the equal lines.
+	pushLine("declined", "error")
+	f.requireImport("target", f.exportAll("source"))
+	cluster.compact(t, 0)
+	requireEqual(t, f.listRows("source"), f.listRows("target"))
+}
+
+func TestImportWithoutTheScopeReadStoresNoLineAgain(t *testing.T) {
+	t.Parallel()
+	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	writeOnly := f.startWriteOnlyGateway()
 	importOwnExport := func(tenant, key string) error {
 		f.pushTie(tenant, key, 1, []string{"line"})
-		_, err := importFixture{t, gateway.URL}.importRows(tenant, f.exportAll(tenant))
+		_, err := writeOnly.importRows(tenant, f.exportAll(tenant))
 		requireNoError(t, err)
 		if count := strings.Count(f.exportAll(tenant), `"line":"line"`); count != 1 {
 			return fmt.Errorf("the line is stored %d times", count)

@@ -20,7 +20,8 @@ type Entry struct {
 	// entry of the run has this Timestamp. Otherwise it is the hash of the push's content and key. ExemptFromExpiry changes it.
 	// An import has its own rules for this and for Occurrence, in package push.
 	Origin uint64
-	// Arrival is when a distributor received the push, in Unix microseconds. All entries of a push share it.
+	// Arrival is when a distributor received the push, in Unix microseconds. All entries of a push share it, except that an
+	// import adds microseconds to order the entries of one Timestamp that have different origins.
 	Arrival int64
 	// ResendDelay is the time in microseconds from Arrival to that of the latest copy that a merge has removed, or 0.
 	// ExemptFromExpiry may raise it.

@@ -11,6 +11,10 @@ import (
 // importLevelShift is the position of the level in the Occurrence of an imported entry. MaxEntries fits the lower bits.
 const importLevelShift = 24
 
+// maxTieOriginChanges bounds the microseconds by which the Arrival of an imported entry follows that of its push. It is far below the
+// duration of a push and the tolerance of the clocks.
+const maxTieOriginChanges = 256
+
 // takeImportIdentity returns the stored identity that the next entry names, or else the result of getImportLevelOrigin.
 func (b *builder) takeImportIdentity(metadata *metadataSummary, line []byte) model.StoredIdentity {
 	text := b.storedIdentityText
@@ -41,20 +45,43 @@ func (b *builder) getImportLevelOrigin(metadata *metadataSummary, line []byte) u
 }
 
 // assignImportOrigins replaces assignOrigins for LokiImport. Its client sends all entries of a stream and timestamp in one push. The
-// occurrence distinguishes the equal ones, and includes the result of getImportLevelOrigin, so no identity depends on the other levels.
+// occurrence distinguishes the equal ones that have one result of getImportLevelOrigin, so no identity depends on the other levels.
 //
-// The entries share the origin keyHash, which keeps their order. Without a key, the only entry of a timestamp keeps the identity that it
-// has in an agent's push with a fine clock.
+// Without a key, that result stays the origin, as in an agent's push with a fine clock, whether or not a filter has left the entry alone
+// at its timestamp. Otherwise it moves to the occurrence, and the entries share the origin keyHash, which keeps their order.
 func (b *builder) assignImportOrigins(keyHash uint64) {
 	for _, run := range b.runs {
-		for index := range run.Entries {
-			if keyHash == 0 && !isTimestampShared(run.Entries, index) {
-				continue
+		for start, end := 0, 0; start < len(run.Entries); start = end {
+			changeCount := 0
+			for end = start + 1; end < len(run.Entries) && run.Entries[end].Position > 0; end++ {
+				if run.Entries[end].Origin != run.Entries[end-1].Origin {
+					changeCount++
+				}
 			}
-			entry := &run.Entries[index]
-			entry.Occurrence |= uint32(entry.Origin) << importLevelShift
-			entry.Origin = keyHash
+			if tie := run.Entries[start:end]; keyHash == 0 && changeCount <= maxTieOriginChanges {
+				orderByArrival(tie)
+			} else {
+				moveLevelsToOccurrences(tie, keyHash)
+			}
 		}
+	}
+}
+
+// orderByArrival raises Arrival at each change of Origin in tie, since model.CompareEntries would otherwise order it by Origin. That
+// includes an increase, which model.Entry.ExemptFromExpiry can reverse.
+func orderByArrival(tie []model.Entry) {
+	for index := 1; index < len(tie); index++ {
+		tie[index].Arrival = tie[index-1].Arrival
+		if tie[index].Origin != tie[index-1].Origin {
+			tie[index].Arrival++
+		}
+	}
+}
+
+func moveLevelsToOccurrences(tie []model.Entry, origin uint64) {
+	for index := range tie {
+		tie[index].Occurrence |= uint32(tie[index].Origin) << importLevelShift
+		tie[index].Origin = origin
 	}
 }
 

@@ -2,6 +2,7 @@ package push
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"ringlog/internal/knownbug"
@@ -21,18 +22,52 @@ func TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie(t *testing.T)
 	leading, following := mustDecode(t, newImportRequest(second, first))[0], mustDecode(t, newImportRequest(first, second))[1]
 	leading.Position = following.Position
 	checkEqual(t, leading, following)
+	alone := mustDecode(t, newImportRequest(second))[0]
+	alone.Position = following.Position
+	checkEqual(t, alone, following)
 }
 
 func TestIdentityOfAnImportedEntryIsIndependentOfTheFilterOfItsExport(t *testing.T) {
 	omitted := inputEntry{testTime + 1, "started", pairs{model.DetectedLevelLabel: "info"}}
 	selected := inputEntry{testTime + 1, "declined", pairs{model.DetectedLevelLabel: "error"}}
-	alone, tied := mustDecode(t, newImportRequest(selected))[0], mustDecode(t, newImportRequest(selected, omitted))[0]
-	knownbug.Expect(t, "Concurrent imports of exports with different filters can repeat a line", func() error {
+	checkEqual(t, mustDecode(t, newImportRequest(selected))[0], mustDecode(t, newImportRequest(selected, omitted))[0])
+}
+
+func TestIdentityOfAnEntryInALargeImportedTieIsIndependentOfTheFilter(t *testing.T) {
+	selected := inputEntry{testTime + 1, "declined", pairs{model.DetectedLevelLabel: "error"}}
+	tie := slices.Repeat([]inputEntry{selected, {testTime + 1, "details", nil}}, maxTieOriginChanges)
+	alone, tied := mustDecode(t, newImportRequest(selected))[0], mustDecode(t, newImportRequest(tie...))[0]
+	knownbug.Expect(t, "Concurrent imports with different filters can repeat a large tie", func() error {
 		if alone.Origin != tied.Origin || alone.Occurrence != tied.Occurrence {
 			return fmt.Errorf("the entry is %+v alone, and %+v in a tie", alone, tied)
 		}
 		return nil
 	})
+}
+
+func TestImportedTieKeepsItsOrderAndEqualEntriesWithAnyLevelsAndExemption(t *testing.T) {
+	for _, entryCount := range []int{2, 5, maxTieOriginChanges + 1, maxTieOriginChanges + 2, 4 * maxTieOriginChanges} {
+		var entries []inputEntry
+		for index := range entryCount {
+			entries = append(entries, inputEntry{testTime + 1, "line", pairs{model.DetectedLevelLabel: []string{"error", "", "info"}[index%3]}})
+		}
+		request := newImportRequest(entries...)
+		batch, err := decodeBatch(new(Decoder), request)
+		checkEqual(t, nil, err)
+		tie := batch.Runs[0].Entries
+		checkEqual(t, entryCount, len(tie))
+		// The first exemption changes no origin, and each further one permutes them.
+		for arrivalEnd := range int64(16) {
+			for index := range tie {
+				entry := &tie[index]
+				entry.ExemptFromExpiry(arrivalEnd)
+				if index > 0 && model.CompareEntries(&tie[index-1], entry) >= 0 || entry.Arrival > request.Arrival+maxTieOriginChanges ||
+					slices.ContainsFunc(tie[:index], func(earlier model.Entry) bool { return earlier.HasSameIdentity(entry) }) {
+					t.Fatalf("entry %d of %d is unordered, too late or a copy: %+v", index, entryCount, entry)
+				}
+			}
+		}
+	}
 }
 
 func TestImportedEntryWithADistinctFineTimestampHasTheIdentityOfAnAgentsEntry(t *testing.T) {

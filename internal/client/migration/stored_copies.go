@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"ringlog/internal/client"
 	"ringlog/internal/model"
@@ -186,11 +187,28 @@ func (f *copyFinder) matchTie(rows []importedEntry, stored []*storedCopy, source
 		switch {
 		case len(equal.copies) >= equal.rowCount:
 			row.setStoredCopy(equal.copies[index])
-		case index < len(equal.copies) && equal.copies[index].pushedOrigin != push.HashIdempotencyKey(row.getPartKey(source)):
+		case index < len(equal.copies) && !equal.copies[index].hasDefaultIdentity(row, source, index):
 			err = errRepeatedTie
 		}
 	}
 	return err
+}
+
+// hasDefaultIdentity reports whether a push of row without a stored identity is a resend of c. occurrence counts the preceding equal rows.
+func (c *storedCopy) hasDefaultIdentity(row *importedEntry, source string, occurrence int) bool {
+	if key := row.getPartKey(source); key != "" {
+		return c.pushedOrigin == push.HashIdempotencyKey(key)
+	} else if c.pushedOrigin > uint64(model.LevelCount) || c.identity.Occurrence != uint32(occurrence) {
+		return false
+	} else if c.pushedOrigin == 0 {
+		return true
+	}
+	// The origin has the level only if the decoder does not detect it.
+	body := new(pushEncoder).encodeBody([]importedEntry{*row})
+	request := push.Request{Format: push.LokiImport, Encoding: push.Snappy, Body: body, Arrival: row.timestamp / int64(time.Microsecond)}
+	limits := push.Limits{MaxLineBytes: push.MaxBodyBytes, MaxMetadataBytes: push.MaxBodyBytes, MaxMetadataPairs: len(row.metadata)}
+	batch, err := new(push.Decoder).Decode(&request, limits, push.MaxBodyBytes)
+	return err == nil && batch.EntryCount == 1 && batch.Runs[0].Entries[0].Origin == c.pushedOrigin
 }
 
 func (f *copyFinder) getSourceOrigins(source string) map[uint64]bool {

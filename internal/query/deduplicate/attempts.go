@@ -62,7 +62,8 @@ func countLeadingParts(parts []SourcePart, isMatch func(*SourcePart) bool) (coun
 // selectAttempt takes the sorted parts of one origin. It returns disjoint parts that have all their entries and include those of
 // the base, or nil if the attempts differ. Without a base, they are the earliest attempt.
 //
-// The records of an attempt divide its positions, so parts with one arrival and disjoint positions share no entry.
+// The records of an attempt divide its positions, so parts with one arrival and disjoint positions share no entry. Different
+// pushes can have one arrival and an origin up to model.LevelCount, which is no content hash.
 func selectAttempt(parts []SourcePart) (selected []SourcePart) {
 	var selectedSum model.IdentitySum
 	hasBase := false
@@ -74,7 +75,7 @@ func selectAttempt(parts []SourcePart) (selected []SourcePart) {
 		})
 		var sum model.IdentitySum
 		for index, part := range attempt {
-			if index > 0 && (part.Origin == 0 || part.MinPosition <= attempt[index-1].MaxPosition) {
+			if index > 0 && (part.Origin <= uint64(model.LevelCount) || part.MinPosition <= attempt[index-1].MaxPosition) {
 				return nil
 			}
 			sum.Add(part.Sum)

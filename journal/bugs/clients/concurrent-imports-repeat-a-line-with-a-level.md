@@ -1,20 +1,19 @@
-# Concurrent imports of exports with different filters repeat a line (open)
+# Concurrent imports of exports with different filters repeated a line
 
 **Found by** an independent tester (a model), in the review of [another fix](import-repeated-agent-lines-with-a-level.md). A tenant had 1,000 pairs of lines with one fine timestamp each.
 One line of each pair had `detected_level=error` and a text that implies no level. A complete export and one of only those lines were imported at once. 4 of 5 tenants had more than the 2,000 lines.
 
-**Cause.** Such a line has its level in the origin if it is alone at its timestamp, and in the occurrence if it is in a tie. The query for stored copies hides that difference, but cannot see a push that has not arrived.
+**Cause.** Such a line had its level in the origin if it was alone at its timestamp, and in the occurrence if it was in a tie. The query for stored copies hides that difference, but cannot see a push that has not arrived.
 
-**Why that fix stays.** A line that is alone needs the identity of an agent's line: `b4d8a7ee` promised that distinct fine timestamps do not repeat, and undoing the fix breaks that in plain use.
-It promised nothing for overlapping exports with equal timestamps. So the tie would have to use the agent's origins too, but origins order the entries of one push and timestamp.
-These designs were rejected by reading; none was built:
+**Fix.** An entry without a key has an agent's origin in a tie too. Origins order the entries of one arrival, so the decoder adds a microsecond to the arrival at each change of the origin within a tie.
+It does so for an increase too, since the exemption from an expiry permutes origins. Blocks store an arrival for each entry, and deduplication and tails already compare the digests of what shares an arrival.
+Storage thus sees what consecutive pushes would give, and the occurrences still cover the whole tie. One push for each run of equal origins would lose equal lines of two runs.
 
-| Design | Problem |
-| --- | --- |
-| One push for each run of equal origins | Equal lines in two runs get one identity, so one is lost. The client cannot number them, since lines can become equal by truncation |
-| The same, with the earlier lines of that origin in each push | Quadratic in the size of a tie whose levels alternate |
-| A later arrival for each run within one push | Tails and deduplication rely on one arrival for each push |
+**Cost.** An arrival can be 256 µs late. A repeated import resends such a tie in one push for each change of the origin. A tail sends a push's later runs after the first runs of its other timestamps.
 
-**Lead.** Treat the two forms as one identity wherever entries are compared or hashed.
+**Left.** A tie with over 256 changes keeps its levels in the occurrences, which bounds the arrival. The parts of a tie over 960 KiB have keys that depend on the filter. Concurrent imports
+can repeat lines of both, and their verification reports that unless it ends before the other push. They can also store the lines of any tie in the order of their arrival.
 
-**Test.** `TestIdentityOfAnImportedEntryIsIndependentOfTheFilterOfItsExport` is expected to fail.
+**Tests.** `TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie` compares a single entry with a tie again. `TestIdentityOfAnImportedEntryIsIndependentOfTheFilterOfItsExport`,
+`TestImportedTieKeepsItsOrderAndEqualEntriesWithAnyLevelsAndExemption` and `TestImportsOfExportsWithDifferentFiltersStoreATieWithLevelsOnceAndInOrder`.
+`TestIdentityOfAnEntryInALargeImportedTieIsIndependentOfTheFilter` is expected to fail.

@@ -22,7 +22,7 @@ only after the server truncates their metadata collided: 473 of 1,200 were store
 **Cost.** One more query for each batch of an export of version 2, whose failure stops the import. A parameter of log queries, and a reserved metadata name of `/import/push`.
 An import into a tenant with too many other lines needs `--no-verify`; it said "not verified" before. So does one that repeats a timestamp of which an earlier line was rejected or truncated, unless `--from-row` skips it.
 
-**Left.** Without the scope `read`, the third, fourth, sixth and seventh inputs behave as before, and a line with an explicit level [repeats](import-repeated-agent-lines-with-a-level.md) if a filter has left it alone at its timestamp.
+**Left.** Without the scope `read`, the third, fourth, sixth and seventh inputs behave as before.
 
 **Tests.** `TestImportResendsTheLinesThatAQueryShows`, `TestImportStoresNoLineAgainThatHasAnotherIdentity`, `TestImportFailsBeforeItReordersOrRepeatsLines`,
 `TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie`, `TestSearchForStoredLinesReadsMoreLinesForALargerInput` and `TestExemptionFromAnExpiryKeepsAStoredIdentity`.

@@ -7,7 +7,7 @@
 
 **Fix.** A keyless entry that is alone at its timestamp keeps the agent's identity. A tie has the level in the occurrence, since origins would reorder it.
 
-**Cost.** Without the scope `read`, such a line is stored twice if one export has it alone and another in a tie. That is part of the known issue of such imports.
-So it is with that scope, if the two imports [run at once](concurrent-imports-repeat-a-line-with-a-level.md).
+**Cost.** Without the scope `read`, such a line was stored twice if one export had it alone and another in a tie. So it was with that scope, if the two imports ran at once.
+[A later fix](concurrent-imports-repeat-a-line-with-a-level.md) gives ties the agent's identities too.
 
-**Test.** `TestImportedEntryWithADistinctFineTimestampHasTheIdentityOfAnAgentsEntry`. `TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie` compared a tie with a single entry, and now compares two ties.
+**Test.** `TestImportedEntryWithADistinctFineTimestampHasTheIdentityOfAnAgentsEntry`.
