@@ -105,18 +105,24 @@ func TestRebuiltRingFlushesABackfillWithoutAFlushOfTheCluster(t *testing.T) {
 	}
 }
 
-// expireFlushedLine flushes a line, and expires it. uploadCopy stores a second level-0 object with that line, like a replica whose PUT has
-// timed out, or that is paused and then killed.
+// expireFlushedLine is flushOldLine, and then expires that line.
 func expireFlushedLine(t *testing.T, cluster testCluster) (uploadCopy func()) {
+	uploadCopy = flushOldLine(t, cluster)
+	cluster.runAdmin(t, "tenant", "set", "acme", "retention=7d", "--confirm").requireExit(0)
+	cluster.compact(t, 0)
+	requireEqual(t, int64(0), cluster.verifyBucket(t).StoredEntries)
+	return uploadCopy
+}
+
+// flushOldLine pushes and flushes a line. uploadCopy stores a second level-0 object with that line, like a replica whose PUT has
+// timed out, or that is paused and then killed.
+func flushOldLine(t *testing.T, cluster testCluster) (uploadCopy func()) {
 	store := cluster.openBucket(t)
 	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime.Add(-10*24*time.Hour), "expired"))
 	cluster.flush(t)
 	key := listKeys(t, store, "level0/")[0]
 	data, _, err := store.Get(t.Context(), key, "")
 	requireNoError(t, err)
-	cluster.runAdmin(t, "tenant", "set", "acme", "retention=7d", "--confirm").requireExit(0)
-	cluster.compact(t, 0)
-	requireEqual(t, int64(0), cluster.verifyBucket(t).StoredEntries)
 	return func() {
 		partition, id, _ := catalog.ParseLevel0Key(key)
 		id.Sequence += 1000
@@ -137,8 +143,21 @@ func TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload(t *testing.T) {
 	expireFlushedLine(t, cluster)()
 	cluster.getClient(t, 0, "").send(http.MethodPost, "/admin/cluster/publish", nil).requireStatus(http.StatusNoContent)
 	cluster.runAdmin(t, "tenant", "set", "acme", "retention=30d").requireExit(0)
+	cluster.compact(t, 0)
+	requireEqual(t, 0, len(client.queryLines(`{app="a"}`, "since=20d")))
+}
+
+func TestLongerRetentionReturnsNoCopyThatIsNewerThanAStoredLine(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--compaction-interval=3s", "--flush-interval=10m"}})
+	uploadCopy := flushOldLine(t, cluster)
+	lengthenAfterPartialExpiry(t, cluster)
+	uploadCopy()
+	cluster.compact(t, 0)
+	lines := cluster.getClient(t, 0, "acme").queryLines(`{app="a"}`, "since=25d")
+	requireEqual(t, true, slices.Contains(lines, "unflushed"))
 	knownbug.Expect(t, "A longer retention can return a copy of expired lines", func() error {
-		if lines := client.queryLines(`{app="a"}`, "since=20d"); len(lines) > 0 {
+		if len(lines) > 1 {
 			return fmt.Errorf("the search returns %q", lines)
 		}
 		return nil

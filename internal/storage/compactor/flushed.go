@@ -17,7 +17,7 @@ var ErrSectionsDeferred = errors.New("the lines of a damaged tenant are not publ
 // PublishFlushed publishes every level-0 object and deferred section that was stored before the call, without compacting any
 // tenant. notices holds the objects that replicas have flushed, so that it can fail for one that is missing.
 func (c *Compactor) PublishFlushed(ctx context.Context, notices catalog.Level0Set) error {
-	return c.finishPublication(ctx, notices, c.PublishAll(ctx))
+	return c.finishPublication(ctx, notices, c.PrepareAndPublishAll(ctx, notices))
 }
 
 // PublishNoticed is PublishFlushed without the objects that no query needs, if notices is from a quorum of each partition that has just
@@ -32,6 +32,20 @@ func (c *Compactor) PublishNoticed(ctx context.Context, notices catalog.Level0Se
 		selected[source.Partition] = selected[source.Partition].Union(source.IDs)
 	}
 	return c.finishPublication(ctx, notices, c.PublishSelected(ctx, selected))
+}
+
+// prepareAndPublishAllWithPacks is PublishAllWithPacks with the preparation of PrepareAndPublishAll.
+func (c *Compactor) prepareAndPublishAllWithPacks(ctx context.Context) error {
+	var notices catalog.Level0Set
+	if c.config.ListNotices != nil {
+		listContext, cancel := context.WithTimeout(ctx, noticeTimeout)
+		defer cancel()
+		notices, _ = c.config.ListNotices(listContext) // A missing notice only causes a needless preparation.
+	}
+	if err := c.PrepareAndPublishAll(ctx, notices); err != nil {
+		return err
+	}
+	return c.PublishRequiredPacks(ctx)
 }
 
 // finishPublication is the part of PublishFlushed that follows the publication with the result publishErr.

@@ -53,7 +53,7 @@ func (c *Compactor) FindOverlappingLevel0(ctx context.Context, deletions map[str
 
 // PublishAndDeleteLevel0 removes all level-0 objects that it can publish. That costs a commit for every tenant.
 func (c *Compactor) PublishAndDeleteLevel0(ctx context.Context) error {
-	err := c.PublishAllWithPacks(ctx)
+	err := c.prepareAndPublishAllWithPacks(ctx)
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, true)
 	}

@@ -23,17 +23,24 @@ record or a notice until a manifest has it, so an object without a notice has on
 On real processes, a proxy held a replica's PUT while the replica was paused and its line expired. The line returned before this fix and not after it, both when the replica
 resumed and when it was killed (one run each). Those adoptions and rebuilds now flush the cluster first, which can delay them by a minute.
 
-**Remains.** A copy returns if it is in a manifest before the change, and no compaction has removed it again. A backup, a delete request and the daily usage sample publish every
-stored object, and a resumed upload is published whole if one of its records is not published. A copy also returns if it is not older than every stored line, if the tenant has
-[64 deletions](limit-on-expiries-doubled-a-resend.md), or if the cluster cannot be flushed for 45 s. `TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload` ends with the expected failure.
+**Third fix: forced publications.** A backup, a delete request, a usage sample and the expiry of a pack publish every stored object. They now add the deletion first, like the background
+adoption, for each object that has no notice and a line past a retention. It is the deletion that a longer retention would add at that moment, so it selects no stored or acknowledged line.
+Only in that case do they flush the cluster once more, for up to a minute. A delete request and the expiry of a pack also list the notices, for up to 3 s.
+
+**Remains.** A copy returns if it is in a manifest before the change, and no compaction has removed it again. A recovery publishes every stored object, and a resumed upload is published
+whole if one of its records is not published. A copy also returns if it is not older than every stored line, or if the cluster cannot be flushed for 45 s.
+`TestLongerRetentionReturnsNoCopyThatIsNewerThanAStoredLine` is the expected failure.
 
 **What can be decided.** Take two lines *a* and *b* of one stream, timestamp and size. In one history, *a* expires and a copy of *a* is then published. In the other, *b* expires
 while *a* is unflushed, and *a* is then published. The manifest records ranges, also in its `RemovalRecord`, so both histories end with the same state. A longer retention must hide
 *a* in the first and return it in the second. So no rule at the time of the change can work once the copy is published. A refusal has to apply to both, and in the second the shorter retention
 then removes a line that the operator has asked to keep.
 
-That is no proof against a rule at the time of the expiry, which could record that nothing before its cutoff was unpublished. That takes a fence of the pushes and a quorum of each of the
-tenant's partitions for every expiry, and was not built. So the cases above are a known issue. The proof holds for every design only if the record of the expiry is lost or was
+That is no proof against a rule at the time of the expiry, which could record that nothing before its cutoff was unpublished. A longer retention would then use the whole cutoff.
+That rule has a counterexample, which `TestExpiryCanLeaveAPublishedLineBeforeItsCutoff` runs. Everything is published, and the retention is 2 h. One object has lines that are 5 h and 1 h old,
+and another has lines that are 3 h old. The expiry removes only the second, and records a cutoff of 3 h, which selects the stored lines of 5 h. The rule would delete those, and was not built.
+To be safe, each expiry would have to fence the pushes, flush a quorum of each of the tenant's partitions, and rewrite all objects that straddle its cutoff in the same commit. So the cases above
+are a known issue. The proof holds for every design only if the record of the expiry is lost or was
 never written, and only that case is under Limits.
 
 Three other designs were considered, and none was built:
@@ -46,7 +53,7 @@ Three other designs were considered, and none was built:
 
 **Tests.** `TestCopyOfExpiredLinesThatPrecedesALongerRetentionStaysHidden`, `TestNodeThatReturnsBeforeALongerRetentionBringsBackNoExpiredLine`,
 `TestLateCopyAddsNoDeletionAfterAConcurrentLongerRetention`, `TestLongerRetentionReturnsNoExpiredLineOfAPausedUpload`, `TestLongerRetentionReturnsNoExpiredLineOfARebuiltLedger`,
-`TestLateUploadOfPublishedRecordsAddsNothingToAManifest`, `TestOrphanIsPublishedOnlyAfterItsPreparation`.
+`TestLateUploadOfPublishedRecordsAddsNothingToAManifest`, `TestOrphanIsPublishedOnlyAfterItsPreparation`, `TestForcedPublicationPreparesOnlyObjectsWithoutANotice`.
 
 `TestLateCopyIsHiddenOnlyByARecordOfItsExpiry` failed once under load. Delaying the background fence of the longer retention reproduced a cause: that
 deleted the test's copy before the rebuild had listed it. The test now stores the copy until the manifest lists it.
