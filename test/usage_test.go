@@ -221,3 +221,16 @@ func TestTenantDeletionBillsUnpublishedLinesThatPrecedeAnEarlierRemoval(t *testi
 	cluster.runAdmin(t, "tenant", "delete", "acme", "--confirm").requireExit(0)
 	cluster.requireUsage(t, map[string]usage.Row{"acme": {IngestedBytes: int64(len(secretText + "backdated"))}})
 }
+
+func TestUsageOfBackdatedLinesSurvivesTheRebuildOfAnIntactManifest(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client := cluster.getClient(t, 0, "acme")
+	client.requestDeletion(secretLineQuery)
+	cluster.runAdminUntilSuccess(t, "usage")
+	client.push(newStream(labels{"app": "a"}, baseTime.AddDate(0, 0, -3), "earlier"))
+	cluster.runAdminUntilSuccess(t, "compact")
+	cluster.runAdmin(t, "rebuild", "manifests/acme", "--confirm").requireExit(0)
+	client.push(newStream(labels{"app": "a"}, baseTime.AddDate(0, 0, -2), "later"))
+	cluster.requireUsage(t, map[string]usage.Row{"acme": {IngestedBytes: int64(len("earlier" + "later"))}})
+}

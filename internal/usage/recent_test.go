@@ -117,6 +117,52 @@ func TestRebuiltManifestKeepsTheIngestionOfLinesBeforeADeletion(t *testing.T) {
 	})
 }
 
+func TestRebuildOfAnIntactManifestKeepsTheIngestionOfLinesBeforeADeletion(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	c.getLastRemovedTimestamp = func(string) int64 { return c.now.UnixNano() }
+	c.advanceDays(0)
+	start := c.now.AddDate(0, 0, -6).UnixNano()
+	for range 2 {
+		c.publishLines(start, start+20)
+		c.publishLines(start+10, start+30)
+		requireEqual(t, nil, c.startService().MeasureAroundRebuild(t.Context(), "acme", func() error {
+			return c.store.RebuildManifest(t.Context(), "acme", nil)
+		}))
+		c.publishLines(start+25, start+37)
+		start += 37
+	}
+	c.measurement = new(c.measureManifest(nil))
+	requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
+	requireEqual(t, int64(2*37*lineBytes), c.readAllRows()[0].IngestedBytes)
+}
+
+// The objects are lost with the manifest, so nothing records them.
+func TestResendAfterTheRebuildOfALostManifestCountsOnce(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	start := c.now.UnixNano()
+	takeSample := func() {
+		c.measurement = new(c.measureManifest(nil))
+		requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
+	}
+	c.publishLines(start, start+25)
+	takeSample()
+	manifest, err := c.store.ReadManifest(t.Context(), "acme")
+	requireEqual(t, nil, err)
+	objects, err := manifest.ListObjects(t.Context(), model.AllTime)
+	requireEqual(t, nil, err)
+	for _, key := range []string{objects[0].Key(), catalog.ManifestKey("acme")} {
+		requireEqual(t, nil, c.store.Bucket().Delete(t.Context(), key))
+	}
+	requireEqual(t, nil, c.startService().MeasureAroundRebuild(t.Context(), "acme", func() error {
+		return c.store.RebuildManifest(t.Context(), "acme", nil)
+	}))
+	c.publishLines(start, start+25)
+	takeSample()
+	requireEqual(t, int64(25*lineBytes), c.readAllRows()[0].IngestedBytes)
+}
+
 func TestObjectThatOneRebuildDropsAndTheNextListsCountsOnce(t *testing.T) {
 	for _, ageInDays := range []int{0, 5} {
 		c := newFakeCluster(t)
