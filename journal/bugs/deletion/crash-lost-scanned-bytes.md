@@ -20,3 +20,6 @@ error is always in the tenant's favor.
 
 **What a fix needs.** For the crash of a process alone, counters in a shared mapping of a file would survive without a system call. But a store to a page under writeback can wait for
 the disk, and one to a full or failed disk raises SIGBUS. That would put queries and refusals at risk for a second of counts, so it was not built.
+
+**Attempt.** A prototype wrote the file before each count returned. On a busy machine, a count then took 0.3 ms with one tenant, 0.8 ms with 1,000 and 4.8 ms with 10,000, instead of under 0.2 µs.
+With a FIFO in the place of the file, as a stalled disk, the write did not return within the second that the test waited. It would still lose the counts with the disk, so it was discarded.
