@@ -231,7 +231,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A restored backup of the first release expired lines after 30 days](bugs/backup/restore-of-first-release-lost-retention.md)
 - [`admin restore` and `admin rebind` took over the bucket of a running cluster](bugs/backup/restore-of-live-bucket.md)
 - [A restore omits lines that outlived a shorter retention (fixed by b4d8a7ee)](bugs/backup/restore-omits-lines-that-outlived-a-retention.md)
-- [A restore with `--allow-damage` omits unpublished lines without a failing query (open)](bugs/backup/restore-omits-unpublished-lines-silently.md)
+- [A restore with `--allow-damage` omitted unpublished lines without a failing query](bugs/backup/restore-omits-unpublished-lines-silently.md)
 - [A restored cluster answered without the lines of a corrupt object](bugs/backup/restore-omitted-corrupt-lines.md)
 - [The restore of a repeated backup returned expired lines](bugs/backup/restore-returns-expired-lines.md)
 - [`restore --deletions-from` brought back a deleted tenant's lines and token](bugs/backup/restore-revived-a-forgotten-deletion.md)
@@ -260,14 +260,14 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The documented Collector configuration dropped batches of long lines](bugs/clients/collector-configuration-dropped-large-batches.md)
 - [A restart of the Collector repeats up to 100 lines of each busy file (outside Ringlog)](bugs/clients/collector-restart-repeats-a-batch.md)
 - [Commands exited when one node stopped answering](bugs/clients/commands-gave-up-on-one-node.md)
-- [Concurrent imports of exports with different filters repeat a line (open)](bugs/clients/concurrent-imports-repeat-a-line-with-a-level.md)
+- [Concurrent imports of exports with different filters repeated a line](bugs/clients/concurrent-imports-repeat-a-line-with-a-level.md)
 - [`query -C` failed if `max_query_length` was below two days](bugs/clients/context-exceeded-the-query-length-limit.md)
 - [The default step exceeded the limit of series](bugs/clients/default-step-exceeded-the-series-limit.md)
 - [The default steps of a metric query skipped lines](bugs/clients/default-steps-skipped-lines.md)
 - [The documented rsyslog action and Telegraf output exceeded the limit of a body](bugs/clients/documented-agents-exceeded-the-body-limit.md)
 - [An export made stream labels of parsed fields and metadata](bugs/clients/export-made-labels-of-fields.md)
 - [A failed push made `ringlog query` omit acknowledged lines](bugs/clients/failed-push-shifted-query-pages.md)
-- [A filtered import after an expiry repeats lines of a large tie (open)](bugs/clients/filtered-import-after-an-expiry-repeats-a-large-tie.md)
+- [A filtered import after an expiry repeated lines of a large tie](bugs/clients/filtered-import-after-an-expiry-repeats-a-large-tie.md)
 - [Imports repeated, reordered or omitted lines that the tenant had](bugs/clients/import-identities-depended-on-the-filter.md)
 - [The first identities of imports lost and repeated lines](bugs/clients/import-identity-regressions.md)
 - [An import and an agent both stored a line with an explicit level](bugs/clients/import-repeated-agent-lines-with-a-level.md)
@@ -339,7 +339,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A full record of removals omitted unrelated imports from the usage](bugs/deletion/full-removal-record-omitted-other-lines.md)
 - [A hedged push counted its refused bytes twice](bugs/deletion/hedged-push-counted-refusal-twice.md)
 - [Lines that arrived between an expiry and a longer retention were returned twice](bugs/deletion/hidden-push-stored-twice.md)
-- [An idle tenant's deleted lines are omitted from the usage after an upgrade (open)](bugs/deletion/idle-tenant-omits-usage-after-upgrade.md)
+- [An idle tenant's deleted lines were omitted from the usage after an upgrade](bugs/deletion/idle-tenant-omits-usage-after-upgrade.md)
 - [Lines that a paused or replaced node brought back stayed in the bucket and the caches](bugs/deletion/late-lines-stayed.md)
 - [A later commit lowered the recorded cutoff of an expiry](bugs/deletion/later-commit-lowered-cutoff.md)
 - [Two edits of a long `retention_stream` doubled a resent backfill](bugs/deletion/limit-on-expiries-doubled-a-resend.md)
@@ -372,6 +372,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [After a deletion, a slow or failed read left lines out of the usage](bugs/deletion/slow-or-failed-read-omitted-usage.md)
 - [A temporary shorter retention forgot delete requests](bugs/deletion/temporary-retention-forgets-requests.md)
 - [`tenant delete` after a rebuild omitted unpublished lines from the usage](bugs/deletion/tenant-delete-after-rebuild-omitted-usage.md)
+- [`tenant delete` omitted the usage of a tenant that never had a removal](bugs/deletion/tenant-delete-omitted-usage-without-a-removal.md)
 - [Other tenants used up the publication timeout of `tenant delete`](bugs/deletion/tenant-delete-timeout-omits-usage.md)
 - [Over HTTPS, a cancellation without a delay got 409](bugs/deletion/tls-handshake-counted-as-delay.md)
 - [Unreadable settings stopped publications, or omitted current lines from the usage](bugs/deletion/unreadable-settings-omitted-usage.md)
@@ -621,6 +622,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An alert fired before its `for` after an isolation of the evaluator](bugs/rules/early-alert-after-isolation.md)
 - [An edit dropped queued samples if any rule of the tenant failed](bugs/rules/edit-dropped-queued-samples.md)
 - [An edit sent a second value for a timestamp](bugs/rules/edit-repeated-a-sample.md)
+- [Edits of an overloaded group dropped its short alerts](bugs/rules/edits-stopped-the-backfill.md)
 - [`rules test` refused a file with an empty group](bugs/rules/empty-group-in-rule-file.md)
 - [A new runner resent nothing until its first evaluation ended](bugs/rules/first-evaluation-stopped-resends.md)
 - [A handback in an outage dropped a short alert](bugs/rules/handback-dropped-a-short-alert.md)
@@ -658,7 +660,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A takeover of rules needed the bucket](bugs/rules/takeover-needed-the-bucket.md)
 - [A takeover omits an alert that its predecessor did not deliver (open)](bugs/rules/takeover-omits-an-undelivered-alert.md)
 - [An alert that fired only during a takeover was sent only as resolved](bugs/rules/takeover-omitted-short-alerts.md)
-- [A takeover repeats a sample that is up to an interval old (open)](bugs/rules/takeover-repeats-an-old-sample.md)
+- [A takeover repeated a sample that was up to an interval old](bugs/rules/takeover-repeats-an-old-sample.md)
 - [The templates of one rule took 700 MiB](bugs/rules/template-caches.md)
 - [The duration of a query timeout counted toward `for`](bugs/rules/timeouts-counted-toward-for.md)
 - [Two evaluators in an outage repeated or dropped short alerts](bugs/rules/two-evaluators-repeated-short-alerts.md)
@@ -679,6 +681,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Concurrent erasures exhausted the conflict retries](bugs/storage/concurrent-erasures.md)
 - [A corrupt identity was not reported as damage](bugs/storage/corrupt-identity-was-not-named.md)
 - [A corrupt ledger or level-0 section stops a scale-down of running nodes (open)](bugs/storage/corrupt-ledger-stops-a-scale-down.md)
+- [One corrupt listing made a rebuild lose lines, and a recovery omit them](bugs/storage/corrupt-listing-lost-lines.md)
 - [A damaged manifest with a corrupt marker stopped a recovery](bugs/storage/corrupt-marker-stopped-a-recovery.md)
 - [One corrupt section gave every tenant 503 after a scale-down](bugs/storage/corrupt-section-stopped-a-scale-down.md)
 - [A node with credentials from a pipe waited forever](bugs/storage/credentials-from-a-pipe.md)
