@@ -74,6 +74,13 @@ type alertStore struct {
 	copied    atomic.Pointer[groupCopy]
 	// sentTime is that of the last state which this node has sent without leaving an alert to a predecessor.
 	sentTime atomic.Pointer[time.Time]
+	saved    atomic.Pointer[savedState]
+}
+
+// savedState has the fields of the last groupState whose PUT by this node has succeeded.
+type savedState struct {
+	time        time.Time
+	changeCount int64
 }
 
 // objectSummary describes the object as this node has last loaded or written it.
@@ -88,6 +95,7 @@ type objectSummary struct {
 func newAlertStore(tenant *tenantRunner, id groupID) *alertStore {
 	s := &alertStore{tenant: tenant, key: formatAlertsKey(tenant.tenant, id), writerID: rand.Uint64(), lock: semaphore.NewWeighted(1)}
 	s.sentTime.Store(&time.Time{})
+	s.saved.Store(&savedState{})
 	return s
 }
 
@@ -192,6 +200,7 @@ func (s *alertStore) save(ctx context.Context, state *groupState) error {
 		etag, err := s.tenant.config.Bucket.PutIf(ctx, s.key, data, uncertain.etag)
 		if err == nil {
 			s.setKnown(object, etag)
+			s.saved.Store(&savedState{state.time, state.changeCount})
 		} else if ctx.Err() != nil {
 			s.isUnreachable.Store(true)
 		}

@@ -64,7 +64,7 @@ type groupRunner struct {
 }
 
 // groupResources is what the runner of a group's next version takes over. It belongs to the goroutine of run, except for store,
-// sentTimes, sentStartTimes and undeliveredCounts.
+// sentTimes, sentStartTimes, marks and undeliveredCounts.
 type groupResources struct {
 	store                                     *alertStore
 	state                                     groupState
@@ -81,6 +81,7 @@ type groupResources struct {
 	sentTimes sync.Map
 	// sentStartTimes holds, by the text of its labels, the StartsAt of each firing or resolved alert that this node has sent as firing.
 	sentStartTimes sync.Map
+	marks          alertMarks
 }
 
 func (t *tenantRunner) newGroupResources(id groupID) *groupResources {
@@ -221,8 +222,9 @@ func (g *groupRunner) advance(ctx context.Context) {
 
 // loadAlerts takes in what another node has stored, and the copy from that node.
 func (g *groupRunner) loadAlerts(ctx context.Context) {
+	var stored groupAlerts
 	changeCount, err := g.store.loadChange(ctx, func(object storedAlerts, etag bucket.ETag, isFirstRead bool) {
-		if object.Time.After(g.state.copyTime) {
+		if stored = object.Rules; object.Time.After(g.state.copyTime) {
 			g.adoptAlerts(object)
 			g.state.adoptionTime = g.config.Clock.Now()
 		} else if object.Time.IsZero() && etag != g.state.initialETag && (!isFirstRead || g.state.initialETag != "") {
@@ -234,8 +236,12 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 			g.state.initialETag = etag
 		}
 	})
+	if changeCount != g.state.changeCount {
+		g.state.undeliveredStartTimes = nil
+	}
 	if copied := g.store.copied.Swap(nil); copied != nil && !g.isFromEarlierGroup(copied) {
 		g.adoptCopy(copied)
+		g.adoptMarks(copied, stored, changeCount)
 		g.state.adoptionTime = g.config.Clock.Now()
 	}
 	last := g.last.Load()
@@ -303,7 +309,7 @@ func (g *groupRunner) publishSnapshot(ctx context.Context, state groupState) {
 	}
 	if state.getNotificationDigest() != 0 {
 		for _, baseURL := range g.getAlertmanagerURLs(g.tenant) {
-			sender := &alertSender{groupRunner: g, baseURL: baseURL}
+			sender := &alertSender{groupRunner: g, baseURL: baseURL, deliveredStartTimes: map[string]time.Time{}}
 			g.workers.wakeWorker(ctx, workerID{operationSendAlerts, baseURL.String()}, sender.sendAlerts)
 		}
 	}

@@ -33,6 +33,8 @@ type groupState struct {
 	resolutions map[string]resolution
 	// copiedStartTimes holds the StartsAt of the resolutions with WasSent in the latest copy. This node may have yet to evaluate their ends.
 	copiedStartTimes map[string]time.Time
+	// undeliveredStartTimes holds the marks of the latest copy whose alerts fire in the latest object of another node.
+	undeliveredStartTimes map[string]time.Time
 	// predecessorTime is the time up to which another node was responsible for the notifications.
 	predecessorTime time.Time
 	// evaluatedTime is the time of the last evaluation, on any node, in which not all queries have failed.

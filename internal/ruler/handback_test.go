@@ -57,24 +57,43 @@ func TestHandbackInAnOutageSendsNoAlertAsFiringAfterItsResolution(t *testing.T) 
 	}
 }
 
-func TestTakeoverReplaysAnAlertThatItsPredecessorHasStoredButNotSent(t *testing.T) {
+func (c *testCluster) setAlertmanagersHung(isOn bool) {
+	c.hungReceivers["first.invalid"].set(isOn)
+	c.hungReceivers["second.invalid"].set(isOn)
+}
+
+// runWithUndeliveredAlert calls run when the alert of the pod "a" begins. It fires for firingSeconds, and both Alertmanagers hang.
+func runWithUndeliveredAlert(t *testing.T, firingSeconds int64, run func(*testCluster)) {
 	var startSeconds atomic.Int64
 	runCluster(t, func(instant time.Time) []string {
-		if age := instant.Unix() - startSeconds.Load(); age >= 0 && age < 4 {
+		if age := instant.Unix() - startSeconds.Load(); age >= 0 && age < firingSeconds {
 			return []string{"a"}
 		}
 		return nil
 	}, func(c *testCluster) {
 		startSeconds.Store(time.Now().Unix() + 20)
 		c.storeGroup(newGroupWithInterval(time.Second))
-		setHung := func(isOn bool) {
-			c.hungReceivers["first.invalid"].set(isOn)
-			c.hungReceivers["second.invalid"].set(isOn)
-		}
-		setHung(true)
-		time.Sleep(22500 * time.Millisecond)
+		c.setAlertmanagersHung(true)
+		time.Sleep(20 * time.Second)
+		run(c)
+	})
+}
+
+func TestTakeoverReplaysAnAlertThatItsPredecessorHasStoredButNotSent(t *testing.T) {
+	runWithUndeliveredAlert(t, 4, func(c *testCluster) {
+		time.Sleep(2500 * time.Millisecond)
 		c.nodes[0].stop()
-		setHung(false)
+		c.setAlertmanagersHung(false)
+		time.Sleep(maxDeliveryDelay)
+		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
+	})
+}
+
+func TestTakeoverReplaysAnUndeliveredAlertThatEndedBeforeTheFailure(t *testing.T) {
+	runWithUndeliveredAlert(t, 1, func(c *testCluster) {
+		time.Sleep(5 * time.Second)
+		c.nodes[0].stop()
+		c.setAlertmanagersHung(false)
 		time.Sleep(maxDeliveryDelay)
 		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", func() error {
 			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
@@ -82,6 +101,23 @@ func TestTakeoverReplaysAnAlertThatItsPredecessorHasStoredButNotSent(t *testing.
 			}
 			return nil
 		})
+	})
+}
+
+// The successor's copy shows the alert as undelivered. The evaluator then delivers it, and cannot store its end.
+func TestTakeoverWithAnOldCopyRepeatsNoResolvedAlert(t *testing.T) {
+	runWithUndeliveredAlert(t, 13, func(c *testCluster) {
+		time.Sleep(9 * time.Second)
+		c.nodes[1].pause.set(true)
+		c.nodes[2].pause.set(true)
+		c.nodes[0].bucketLoss.set(true)
+		c.setAlertmanagersHung(false)
+		time.Sleep(7 * time.Second)
+		c.nodes[0].stop()
+		require.Equal(c.t, true, slices.Contains(c.listStates("a"), true))
+		c.nodes[1].pause.set(false)
+		time.Sleep(maxDeliveryDelay)
+		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
 	})
 }
 

@@ -169,9 +169,16 @@ func (s *alertSender) listNotifications(state *groupState) (notifications []noti
 			omitFiringAlerts(resolutions, other.last.Load().alerts)
 		}
 	}
+	s.markedResolutions = map[string]resolution{}
 	for labels, item := range resolutions {
-		if item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) && !s.isOutdated(state) {
+		isMarked, hasStoredEnd := s.checkMark(labels, item)
+		isUnsent := item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) ||
+			hasStoredEnd && state.undeliveredStartTimes[labels].Equal(item.StartsAt) && !s.deliveredStartTimes[labels].Equal(item.StartsAt)
+		if isUnsent && !s.isOutdated(state) {
 			item.EndsAt, startTimes[labels], isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), item.StartsAt, true
+		} else if isMarked && !hasStoredEnd {
+			s.markedResolutions[labels] = item
+			continue
 		} else if s.isHoldingResolutions {
 			continue
 		}
@@ -213,6 +220,10 @@ type alertSender struct {
 	isHoldingResolutions bool
 	// holdTime is when isHoldingResolutions was last false before a delivery.
 	holdTime time.Time
+	// markedResolutions holds those that the last delivery has omitted because of an alertMark.
+	markedResolutions map[string]resolution
+	// deliveredStartTimes holds the groupState.undeliveredStartTimes whose alerts this sender has sent as firing.
+	deliveredStartTimes map[string]time.Time
 	// hasRestarted is set if the current delivery has already discarded a confirmed state.
 	hasRestarted bool
 	// isCopyCurrent is set if another evaluator has answered during the last getConfirmedState.
@@ -228,10 +239,10 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	if digest == 0 || !containsURL(s.getAlertmanagerURLs(s.tenant), s.baseURL) {
 		return noRepetition, nil
 	}
-	if delay := resendInterval - time.Since(s.sendTime); digest == s.sentDigest && delay > 0 {
-		if !s.isHoldingResolutions {
+	if delay := resendInterval - time.Since(s.sendTime); digest == s.sentDigest && delay > 0 && !s.hasReleasedResolution() {
+		if !s.isHoldingResolutions && len(s.markedResolutions) == 0 {
 			return delay, nil
-		} else if s.mustHoldResolutions(state) {
+		} else if !s.isHoldingResolutions || s.mustHoldResolutions(state) {
 			return holdPollInterval, nil
 		}
 	}
@@ -265,6 +276,11 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	s.recordFiringAlerts(state, startTimes)
+	for labels, startTime := range state.undeliveredStartTimes {
+		if startTimes[labels].Equal(startTime) {
+			s.deliveredStartTimes[labels] = startTime
+		}
+	}
 	if !state.predecessorTime.After(s.getSentTime()) {
 		s.store.sentTime.Store(new(state.time))
 	}

@@ -89,6 +89,8 @@ type groupCopy struct {
 	InitialETag bucket.ETag `json:"initial_etag"`
 	// Resolutions is groupState.resolutions, which the stored alerts lack.
 	Resolutions map[string]resolution `json:"resolutions"`
+	// MarkedStartTimes holds the startTime of each alertMark, by the text of the labels of its alert.
+	MarkedStartTimes map[string]time.Time `json:"marked_start_times,omitempty"`
 }
 
 // evaluatedAlerts is the latest result of a group that rests on a successful query of any node. It is immutable.
@@ -200,8 +202,9 @@ func (t *tenantRunner) encodeCopy(ctx context.Context, knownDigest uint64, mayAd
 		resolutions, markDigest := runner.markUnsentResolutions(evaluated)
 		groups[runner] = groupCopy{
 			Namespace: runner.id.namespace, Alerts: evaluated.storedAlerts, SentTime: sentTime, InitialETag: evaluated.initialETag,
-			Resolutions: resolutions,
+			Resolutions: resolutions, MarkedStartTimes: runner.markUndeliveredAlerts(evaluated),
 		}
+		markDigest += uint64(len(groups[runner].MarkedStartTimes)) << 24
 		encoded.Digest += xxh3.HashStringSeed(runner.store.key, runner.store.writerID^runner.text.digest.Lo^evaluated.digest^uint64(sentTime.Unix())<<32^markDigest)
 	}
 	if encoded.Digest == knownDigest || !mayAddData {

@@ -287,7 +287,7 @@ func (t *tenantRunner) replaceRunner(previous *groupRunner, id groupID, group Gr
 		if t.interruptionCount.Load() > t.verifiedCount.Load() {
 			previous.dropSamplesAfter(t.readTime)
 		}
-		previous.state.evaluatedSince = nil
+		previous.state.evaluatedSince, previous.state.undeliveredStartTimes = nil, nil
 		runner = t.newGroupRunner(id, group, previous.groupResources)
 		if previous.group.getInterval() == group.getInterval() {
 			runner.needsCatchUp = previous.needsCatchUp
