@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 )
 
@@ -53,16 +52,21 @@ func TestEqualRequestsOfRsyslogAreNewEventsOnlyAfterTheirAcknowledgement(t *test
 
 func TestEqualMessagesInDifferentRequestsOfRsyslogAreBothStored(t *testing.T) {
 	t.Parallel()
-	cluster, transport := startCluster(t, localcluster.Config{NodeCount: 3}), &http.Transport{MaxConnsPerHost: 1}
-	defer transport.CloseIdleConnections()
-	sendRsyslogRequest(t, transport, cluster.Nodes[0].HTTPURL, "acme", "X-Other", "a", "equal")
-	sendRsyslogRequest(t, transport, cluster.Nodes[0].HTTPURL, "acme", "X-Other", "equal", "latest")
-	knownbug.Expect(t, "rsyslog without IDs can lose an equal message between two batches", func() error {
-		if lines := cluster.getClient(t, 0, "acme").queryLines(`{service_name=~".+"}`); len(lines) != 4 {
-			return fmt.Errorf("the search returns %q, expected 4 lines", lines)
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	// The last node is no distributor, so it forwards other pushes.
+	cluster.addNodes(t, 1, "--roles=querier")
+	for nodeIndex, node := range cluster.Nodes {
+		tenant := fmt.Sprint("tenant", nodeIndex)
+		// Each element has the requests of one connection. The later connections resend, also in other batches.
+		for _, requests := range []string{"a,equal equal,latest", "equal,latest", "a,equal equal,latest", "a,equal,latest"} {
+			transport := &http.Transport{MaxConnsPerHost: 1}
+			defer transport.CloseIdleConnections()
+			for messages := range strings.FieldsSeq(requests) {
+				sendRsyslogRequest(t, transport, node.HTTPURL, tenant, "X-Other", strings.Split(messages, ",")...)
+			}
+			requireEqual(t, 4, len(cluster.getClient(t, 0, tenant).queryLines(`{service_name=~".+"}`)))
 		}
-		return nil
-	})
+	}
 }
 
 // sendRsyslogRequest sends messages without IDs, with rsyslog's headers and headerName. The timestamp of each is its length in

@@ -183,9 +183,13 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	if request.ReliableConnection != nil && j.request.KeyHash == 0 {
 		var acknowledge func()
 		j.request.KeyHash, acknowledge = request.ReliableConnection.repeats.selectKeyHash(j.request.Body)
+		if j.request.KeyHash == 0 && lacksEntryIDs(&j.request) {
+			j.repeats = &request.ReliableConnection.repeats
+		}
 		defer func() {
 			if err == nil {
 				acknowledge()
+				request.ReliableConnection.repeats.acknowledgeEntries(j.entryHashes)
 			}
 		}()
 	}
@@ -238,7 +242,7 @@ func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, bu
 
 // route processes a push here or on one of the tenant's distributors.
 func (d *Distributor) route(ctx context.Context, j *pushJob) (push.Rejection, error) {
-	if target, isRemote := d.selectDistributor(d.config.Rings.Current(), j); isRemote && j.request.CanForward() {
+	if target, isRemote := d.selectDistributor(d.config.Rings.Current(), j); isRemote && j.request.CanForward() && j.repeats == nil {
 		return d.forward(ctx, target, j)
 	}
 	return d.process(ctx, j)
@@ -253,6 +257,9 @@ type pushJob struct {
 	settingsVersion uint64
 	// firstArrival is the result of Config.ResolveArrival, or 0.
 	firstArrival int64
+	// repeats, unless it is nil, must see the entries, so the push is not forwarded. entryHashes is its result.
+	repeats     *repeatDetector
+	entryHashes []uint64
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
 	batching  quorum.Batching

@@ -17,8 +17,13 @@ of an HTTP proxy. Other clients, and Loki and OTLP pushes, are unchanged: they m
 | `X` acknowledged, then `X` on a new connection | The response was lost | rsyslog reconnected, and has new messages | One, or every resend would repeat |
 | `X` acknowledged, then `X` on the connection of a proxy | The client timed out, and the proxy reused its connection | New messages | One if the proxy names itself. Otherwise two: a duplicate is better than a loss |
 
-Two different requests that each have exactly one of a read's equal messages also share it, by the rule for fine clocks. A key on every request would prevent that, but would repeat
-each line that rsyslog resends in another batch. On a direct connection, a hash of each acknowledged line would decide it, so this case is a known issue:
-`TestEqualMessagesInDifferentRequestsOfRsyslogAreBothStored` is expected to fail.
+The same holds for a single message with a fine timestamp that equals one of another connection.
 
-**Tests.** `TestEqualRequestsOfRsyslogAreNewEventsOnlyAfterTheirAcknowledgement`, and `TestRsyslogDeliversABurstOfEqualMessages` with the real program.
+**A second fix.** Two different requests that each had exactly one of a read's equal messages shared it, by the rule for fine clocks. A key on every request would repeat each line that rsyslog
+resends in another batch. A direct connection now remembers a hash of its last 256 acknowledged entries without a content hash. An entry that equals one of those gets the hash of its body
+as the origin. The other entries keep theirs. If that request is resent on a new connection, the entry counts as a resend of the earlier message, so the count stays right if the first attempt was stored.
+
+It costs 2 KiB more for each connection. The receiving node no longer forwards a request of rsyslog without IDs, since it needs the decoded entries. Equal messages are still merged
+if 256 other such entries lie between them, or if the request is compressed or has an `_id` anywhere.
+
+**Tests.** `TestEqualRequestsOfRsyslogAreNewEventsOnlyAfterTheirAcknowledgement`, `TestEqualMessagesInDifferentRequestsOfRsyslogAreBothStored`, and `TestRsyslogDeliversABurstOfEqualMessages` with the real program.
