@@ -17,5 +17,13 @@ missing or older page from it. The tester's script gives 10 lines in both cases.
 
 **Remains.** The repair derives the deletions as before if that object is lost too, if the page is lost before the owner has copied a change, and before `finalize-upgrade`.
 
+These fixes for the last case were rejected by reading; none was built:
+
+| Design | Problem |
+| --- | --- |
+| Write the copy at cluster version 1 | An owner of `b4d8a7ee` does not update it, also after a rollback. A repair would restore deletions that later changes have replaced |
+| Keep the replaced record in the manifest | `b4d8a7ee` replaces it when it compacts, and no record has the `arrival_end` of a stream retention |
+| Derive it from a stored entry | The resend delay shows it only for an entry that arrived before it. The origin is mixed with the hash of a push that is gone |
+
 **Tests.** `TestRepairKeepsTheIdentityOfAnImport`, `TestRepairPrefersAPageToAnOlderCopyOfItsDeletions`, `TestOwnerReplacesACopyOfLaterSettings`.
 `TestRepairBeforeTheFinalizationKeepsTheIdentityOfAnImport` is expected to fail.
