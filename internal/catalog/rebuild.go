@@ -7,24 +7,42 @@ import (
 	"strings"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
 // RebuildLedger replaces a partition's ledger by the IDs that it or its marker still lists. The other level-0 objects
 // that are stored are published again, which only adds copies that compaction removes.
 func (s *Store) RebuildLedger(ctx context.Context, partition model.PartitionID) error {
-	ledger := s.getLedgerDocument(partition)
-	state, err := ledger.ReadStoredState(ctx)
+	state, err := s.getLedgerDocument(partition).ReadStoredState(ctx)
 	if err != nil {
 		return err
 	}
+	return s.replaceLedger(ctx, partition, state)
+}
+
+type ledgerState = document.StoredState[model.IDSet, markerPayload]
+
+func (s *Store) replaceLedger(ctx context.Context, partition model.PartitionID, state ledgerState) error {
+	ledger := s.getLedgerDocument(partition)
 	published := state.Document.Value.Union(state.Marker.Value.Payload.Published)
 	return ledger.ReplaceValue(ctx, state, ledger.GetReplacementVersion(state, s.environment.Now()), published)
 }
 
+// IsLedgerBehindMarker reports whether the stored ledger of partition is corrupt, missing or outdated beside an intact marker.
+func (s *Store) IsLedgerBehindMarker(ctx context.Context, partition model.PartitionID) (bool, error) {
+	state, err := s.getLedgerDocument(partition).ReadStoredState(ctx)
+	return err == nil && isLedgerBehindMarker(state), err
+}
+
+func isLedgerBehindMarker(state ledgerState) bool {
+	return state.Document.Version < state.Marker.Value.Version
+}
+
 // RepairLedger is RebuildLedger for a damaged ledger whose marker has an intact copy of it, and otherwise does nothing. That needs
 // no operator: an object is deleted only after the marker lists it, so each one that the copy lacks is still stored.
-func (s *Store) RepairLedger(ctx context.Context, partition model.PartitionID) (isRepaired bool, _ error) {
+// isConfirmed gets the key of a ledger for which IsLedgerBehindMarker holds in this node's reads, and can prevent the repair.
+func (s *Store) RepairLedger(ctx context.Context, partition model.PartitionID, isConfirmed func(key string) bool) (isRepaired bool, _ error) {
 	if _, err := s.ReadLedger(ctx, partition); !IsDamage(err) {
 		return false, err
 	}
@@ -32,7 +50,11 @@ func (s *Store) RepairLedger(ctx context.Context, partition model.PartitionID) (
 	if err != nil || len(state.Marker.Value.Payload.Published) == 0 {
 		return false, err
 	}
-	return true, s.RebuildLedger(ctx, partition)
+	if isLedgerBehindMarker(state) && !isConfirmed(formatLedgerKey(partition)) {
+		return false, nil
+	}
+	// A second read of the marker could be corrupt, and the ledger would then be empty.
+	return true, s.replaceLedger(ctx, partition, state)
 }
 
 // CreateMissingLedgers gives an empty ledger to each partition that has level-0 objects but never had one, so that listPartitions

@@ -36,9 +36,9 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		ListNotices: s.listNotices, ReportNotices: s.collectNoticeReports, GetCachedRetention: s.tenants.GetCachedRetention,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
 		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention, PrepareOrphans: s.prepareOrphans,
-		ReadIrrevocableDeletions: s.readIrrevocableDeletions,
-		DeletionDelay:            max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
-		IsOwner:                  s.isJobOwner, Cluster: s, Replicas: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
+		ReadIrrevocableDeletions: s.readIrrevocableDeletions, ConfirmDamage: s.confirmDamageUnlessAlone,
+		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
+		IsOwner:       s.isJobOwner, Cluster: s, Replicas: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
 }
 
@@ -85,9 +85,31 @@ func (s *services) registerCompactorMethods(server *transport.Server) {
 			}
 			return struct{}{}, err
 		}
+		if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
+			isDamaged, err := s.catalog.IsLedgerBehindMarker(ctx, partition)
+			if err == nil && !isDamaged {
+				err = status.Errorf(status.Conflict, "object %s is not behind its version marker", key)
+			}
+			return struct{}{}, err
+		}
 		_, err := s.inspectObject(ctx, key)
 		return struct{}{}, err
 	})
+}
+
+// confirmDamageUnlessAlone is confirmDamage for a recovery, which must also finish on the only running node.
+func (s *services) confirmDamageUnlessAlone(ctx context.Context, key string) error {
+	err := s.confirmDamage(ctx, key)
+	current := s.rings.Current()
+	if current == nil || status.GetCode(err) == status.Conflict {
+		return err
+	}
+	// A ledger is replaced by an intact copy, so its repair does not wait for nodes that cannot answer, such as those of an earlier release.
+	_, isLedger := catalog.ParseLedgerKey(key)
+	if isLedger || !slices.ContainsFunc(current.Nodes, func(member ring.Node) bool { return member.ID != s.identity.ID && s.IsReachable(member.ID) }) {
+		return nil
+	}
+	return err
 }
 
 func (s *services) GetOwners(job string, count int) (ids []model.NodeID) {

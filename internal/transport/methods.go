@@ -92,8 +92,8 @@ var (
 // MethodAbandonRecords takes a partition ID, and returns the result of ingester.Ingester.AbandonDamagedRecords.
 var MethodAbandonRecords = Method{ID: 640, Class: ClassControl}
 
-// MethodConfirmDamage takes the key of a data object, or of a manifest with a corrupt marker, and succeeds if the receiver finds it
-// damaged too. It needs no cluster version: a node that lacks it only fails to confirm.
+// MethodConfirmDamage takes the key of a data object, a ledger, or a manifest with a corrupt marker, and succeeds if the receiver
+// finds it damaged too. It needs no cluster version: a node that lacks it only fails to confirm.
 var MethodConfirmDamage = Method{ID: 642, Class: ClassBulk}
 
 // Methods of storage/erasure.

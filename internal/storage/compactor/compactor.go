@@ -64,8 +64,9 @@ type Config struct {
 	GetEarliestTime func() time.Time
 	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.
 	ListNotices func(ctx context.Context) (map[model.PartitionID]model.IDSet, error)
-	// ReportNotices is as in repair.Config.
+	// ReportNotices and ConfirmDamage are as in repair.Config.
 	ReportNotices func(ctx context.Context, partition model.PartitionID) []replica.NoticeReport
+	ConfirmDamage repair.DamageConfirmer
 	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
 	Cluster Cluster
 	NodeID  model.NodeID
@@ -161,7 +162,7 @@ func New(config Config) *Compactor {
 	c.Repairer = repair.New(repair.Config{
 		Store: c.store, Memory: config.Memory, Merger: c.merger, Publisher: c.Publisher, Collector: c.collector,
 		DeletionDelay: config.DeletionDelay, ListNotices: config.ListNotices, ReportNotices: config.ReportNotices,
-		Logger: config.Logger,
+		ConfirmDamage: config.ConfirmDamage, Logger: config.Logger,
 		CompactTenant: func(ctx context.Context, tenant string) error {
 			return c.compactOnOwners(ctx, Task{Tenants: []string{tenant}, DeletionDelay: c.config.DeletionDelay})
 		},

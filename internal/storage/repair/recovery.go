@@ -35,10 +35,8 @@ func (r *Repairer) RecoverLevel0(ctx context.Context) error {
 // RecoverPartition is RecoverLevel0 for a partition with stopped or lost replicas. notices holds the objects that their stop
 // markers name. A placement is retired only when this succeeds for each of its partitions, so it also repairs a damaged ledger.
 func (r *Repairer) RecoverPartition(ctx context.Context, partition model.PartitionID, notices model.IDSet) error {
-	if isRepaired, err := r.store.RepairLedger(ctx, partition); err != nil {
+	if err := r.repairLedger(ctx, partition, r.config.ConfirmDamage); err != nil {
 		return err
-	} else if isRepaired {
-		r.config.Logger.Warn("a damaged ledger was rebuilt from its version marker", "partition", partition)
 	}
 	// Packs can be many gigabytes, and this shares them among the nodes. publishObjects repeats what fails.
 	_ = r.config.Publisher.PublishPartitionPacks(ctx, partition)
@@ -65,6 +63,29 @@ func (r *Repairer) RecoverPartition(ctx context.Context, partition model.Partiti
 	return r.CheckPublished(ctx, partition, notices, nil)
 }
 
+func (r *Repairer) repairLedger(ctx context.Context, partition model.PartitionID, confirmDamage DamageConfirmer) error {
+	isRepaired, err := r.store.RepairLedger(ctx, partition, func(key string) bool { return r.isDamageConfirmed(ctx, key, confirmDamage) })
+	if isRepaired && err == nil {
+		r.config.Logger.Warn("a damaged ledger was rebuilt from its version marker", "partition", partition)
+	}
+	return err
+}
+
+// DamageConfirmer returns an error if the damage that this node reads in object key must not be repaired, since it may exist
+// only in those reads. A nil DamageConfirmer confirms all damage.
+type DamageConfirmer func(ctx context.Context, key string) error
+
+func (r *Repairer) isDamageConfirmed(ctx context.Context, key string, confirmDamage DamageConfirmer) bool {
+	if confirmDamage == nil {
+		return true
+	}
+	err := confirmDamage(ctx, key)
+	if err != nil {
+		r.config.Logger.Warn("an object is not repaired, since its damage is unconfirmed", "key", key, "error", err)
+	}
+	return err == nil
+}
+
 func (r *Repairer) publishInBatches(ctx context.Context, objects []model.Level0Object) error {
 	for batch := range slices.Chunk(objects, maxRecoveryObjects) {
 		if err := r.config.Publisher.Publish(ctx, batch); err != nil {
@@ -83,7 +104,7 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 	if publishError == nil {
 		return nil
 	}
-	hasDeferred, err := r.ReplaceCorruptMarkers(ctx, nil)
+	hasDeferred, err := r.ReplaceCorruptMarkers(ctx, r.config.ConfirmDamage)
 	if err != nil {
 		return errors.Join(publishError, err)
 	}
@@ -107,19 +128,12 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 
 // ReplaceCorruptMarkers lets the tenants whose deferrals could not be recorded wait for a rebuild, so that the others need not.
 // Only a recovery or an overdue ring change does so: elsewhere, nothing waits for the unpublished objects.
-// confirmDamage, if not nil, gets the key of the manifest, and prevents the replacement with an error.
-func (r *Repairer) ReplaceCorruptMarkers(ctx context.Context, confirmDamage func(context.Context, string) error) (hasReplaced bool, _ error) {
+// confirmDamage gets the key of the manifest.
+func (r *Repairer) ReplaceCorruptMarkers(ctx context.Context, confirmDamage DamageConfirmer) (hasReplaced bool, _ error) {
 	tenants, err := r.store.ListDeferredTenants(ctx)
 	for _, tenant := range tenants {
 		isReplaced, replaceError := r.store.ReplaceCorruptMarker(ctx, tenant, func() bool {
-			if confirmDamage == nil {
-				return true
-			}
-			confirmationError := confirmDamage(ctx, catalog.ManifestKey(tenant))
-			if confirmationError != nil {
-				r.config.Logger.Warn("a version marker is kept, since its damage is unconfirmed", "tenant", tenant, "error", confirmationError)
-			}
-			return confirmationError == nil
+			return r.isDamageConfirmed(ctx, catalog.ManifestKey(tenant), confirmDamage)
 		})
 		if isReplaced && replaceError == nil {
 			r.config.Logger.Warn("a corrupt version marker was replaced, and its manifest needs a rebuild", "key", catalog.ManifestKey(tenant))

@@ -17,7 +17,7 @@ import (
 // maxParallelTenants bounds the tenants that are repaired at once.
 const maxParallelTenants = 32
 
-// Config configures a Repairer. Memory, ListNotices and ReportNotices may be nil.
+// Config configures a Repairer. Memory, ListNotices, ReportNotices and ConfirmDamage may be nil.
 type Config struct {
 	Store         *catalog.Store
 	Memory        *memory.Manager
@@ -31,6 +31,8 @@ type Config struct {
 	ListNotices func(ctx context.Context) (map[model.PartitionID]model.IDSet, error)
 	// ReportNotices returns one report for each replica of partition that is reachable and has caught up.
 	ReportNotices func(ctx context.Context, partition model.PartitionID) []replica.NoticeReport
+	// ConfirmDamage is called before a recovery overwrites a ledger or a version marker.
+	ConfirmDamage DamageConfirmer
 	Logger        *slog.Logger
 }
 

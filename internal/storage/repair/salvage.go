@@ -48,7 +48,7 @@ func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err err
 	}
 	// resetLedger reaches only the partitions with stored objects.
 	for _, partition := range partitions {
-		if _, err := r.store.RepairLedger(ctx, partition); err != nil {
+		if _, err := r.store.RepairLedger(ctx, partition, func(string) bool { return true }); err != nil {
 			return report, err
 		}
 	}
