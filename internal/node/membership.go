@@ -89,6 +89,13 @@ func (s *services) publishLevel0Objects(ctx context.Context, publication control
 		_, err := s.compactor.ReplaceCorruptMarkers(ctx, s.confirmDamage)
 		return err
 	}
+	if publication.OnlyUnblocksDrain {
+		// An error would repeat the reads at once. The controller requests them again after a backoff.
+		if err := s.compactor.UnblockDrain(ctx, publication.Partition, s.confirmDamage); err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot check a partition that has not drained for damage", "partition", publication.Partition, "error", err)
+		}
+		return nil
+	}
 	if publication.Partition == controller.AllPartitions {
 		return s.compactor.RecoverLevel0(ctx)
 	}

@@ -273,6 +273,10 @@ func (t *term) runPublication(publication controller.Publication) error {
 		_, err := t.storage.ReplaceCorruptMarkers(ctx, nil)
 		return err
 	}
+	if publication.OnlyUnblocksDrain {
+		_ = t.storage.UnblockDrain(ctx, publication.Partition, nil)
+		return nil
+	}
 	if t.world.policy.PackAge > 0 {
 		return t.recoverWithPacks(ctx, publication)
 	}

@@ -25,7 +25,7 @@
 // One replica that is in sync counts as two, if the marker of its registration has its generation. A node whose
 // registration has a stop counts as having every version. Its replica counts as ready if it has a marker, and as
 // drained once the controller has published the marker's objects. If two replicas are running, the controller does that
-// 30 s after the last ring change.
+// 30 s after the last ring change. While a node is leaving, it repairs the damage that keeps running replicas from draining.
 //
 // # Lost partitions
 //

@@ -17,7 +17,10 @@ type Publication struct {
 	NeedsLatestTimestamp bool
 	// OnlyReplacesMarkers publishes nothing. It replaces the corrupt version markers that keep running replicas from publishing.
 	OnlyReplacesMarkers bool
-	cause               publicationCause
+	// OnlyUnblocksDrain repairs the ledger and defers the corrupt sections that keep running replicas from publishing. No query waits
+	// for it and it can take minutes, so it must not delay other publications.
+	OnlyUnblocksDrain bool
+	cause             publicationCause
 }
 
 // AllPartitions is not the ID of any partition.

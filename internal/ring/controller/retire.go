@@ -47,6 +47,7 @@ func (d *decision) haveAllDrained(placement ring.Placement, partitions []ring.Pa
 			d.requestOverduePublication(placement, partition)
 		} else {
 			d.requestMarkerReplacement(placement, partition)
+			d.requestDrainUnblocking(placement, partition)
 		}
 		if partition.IsLost() {
 			allDrained = d.haveSurvivorsDrained(placement, partition) && allDrained

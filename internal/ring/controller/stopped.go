@@ -3,6 +3,8 @@ package controller
 import (
 	"maps"
 	"math"
+	"math/bits"
+	"slices"
 	"time"
 
 	"ringlog/internal/model"
@@ -108,6 +110,17 @@ func (d *decision) requestMarkerReplacement(placement ring.Placement, partition 
 	if d.isDrainOverdue(placement, partition) {
 		cause := publicationCause{drainTimeoutCount: int64(d.now.Sub(d.lastChange) / drainTimeout)}
 		d.requirePublication(Publication{Partition: AllPartitions, OnlyReplacesMarkers: true, cause: cause})
+	}
+}
+
+// requestDrainUnblocking follows requestMarkerReplacement, but only while a node is leaving: a deferral fails all time ranges of its
+// tenant. It reads all unpublished objects of partition, whose replicas may only be busy, so it repeats with an exponential backoff.
+func (d *decision) requestDrainUnblocking(placement ring.Placement, partition ring.Partition) {
+	timeoutCount := int64(d.now.Sub(d.lastChange) / drainTimeout)
+	if timeoutCount >= 2 && d.isDrainOverdue(placement, partition) &&
+		slices.ContainsFunc(d.next.Nodes, func(node ring.Node) bool { return node.State == ring.StateLeaving }) {
+		cause := publicationCause{drainTimeoutCount: 1 << (bits.Len64(uint64(timeoutCount)) - 1)}
+		d.requirePublication(Publication{Partition: partition.ID, OnlyUnblocksDrain: true, cause: cause})
 	}
 }
 

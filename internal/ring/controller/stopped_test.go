@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
@@ -157,7 +156,7 @@ func TestControllerOnlyReplacesMarkersForAnOverdueDrainThatFailsNoQuery(t *testi
 }
 
 // Running replicas cannot publish beside a corrupt ledger or level-0 section. Only the controller's publication for the partition can.
-func TestScaleDownFinishesBesideDamageThatOnlyARecoveryPasses(t *testing.T) {
+func TestScaleDownFinishesBesideDamageThatOnlyTheControllerRepairs(t *testing.T) {
 	c := startSettledCluster(t, 6)
 	c.editStatus = func(_ model.NodeID, status *ring.ReplicaStatus) {
 		if _, hasRecovered := c.ledgers[status.Partition]; !hasRecovered && status.Partition == 1 {
@@ -166,10 +165,17 @@ func TestScaleDownFinishesBesideDamageThatOnlyARecoveryPasses(t *testing.T) {
 	}
 	c.editRing(func(state *ring.State) error { return state.RemoveNode(c.nodes[5].ID) })
 	c.runFor(5 * time.Minute)
-	knownbug.Expect(t, "A corrupt ledger or level-0 section stops a scale-down", func() error {
-		if len(c.ring.Placements) > 1 {
-			return errors.New("the earlier placement has not drained")
-		}
-		return nil
-	})
+	if len(c.ring.Placements) > 1 {
+		t.Error("the earlier placement has not drained")
+	}
+}
+
+func TestControllerDefersNothingWhileNoNodeOrQueryWaitsForTheDrain(t *testing.T) {
+	c := startSettledCluster(t, 3)
+	c.editStatus = func(_ model.NodeID, status *ring.ReplicaStatus) { status.OldestPlacement = 1 }
+	c.addNodes(3)
+	c.runFor(5 * time.Minute)
+	if _, hasReplacedMarkers := c.ledgers[controller.AllPartitions]; !hasReplacedMarkers || len(c.ledgers) != 1 {
+		t.Errorf("the controller has published for the partitions %v, expected only AllPartitions", c.ledgers)
+	}
 }

@@ -27,11 +27,12 @@ func (t *term) readRegistrations(ctx context.Context, statuses []controller.Node
 	})
 }
 
-// runPublications performs the controller's publications until ctx ends. They can take minutes, so no round waits.
-func (t *term) runPublications(ctx context.Context) {
+// runPublications performs the controller's publications whose OnlyUnblocksDrain equals onlyUnblocksDrain, until ctx ends. They can
+// take minutes, so no round waits.
+func (t *term) runPublications(ctx context.Context, signal wait.Signal, onlyUnblocksDrain bool) {
 	for {
 		select {
-		case <-t.publicationSignal:
+		case <-signal:
 		case <-ctx.Done():
 			return
 		}
@@ -39,6 +40,9 @@ func (t *term) runPublications(ctx context.Context) {
 		publications := t.controller.SelectPublications()
 		t.mutex.Unlock()
 		for _, publication := range publications {
+			if publication.OnlyUnblocksDrain != onlyUnblocksDrain {
+				continue
+			}
 			latestTimestamp, err := t.service.config.Publish(ctx, publication)
 			if err != nil {
 				t.service.logFailure(ctx, "cannot publish the level-0 objects of stopped or lost replicas", err)

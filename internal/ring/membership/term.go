@@ -23,10 +23,10 @@ type term struct {
 	service *Service
 	// roundSignal starts the next round early.
 	roundSignal wait.Signal
-	// publicationSignal follows each round.
-	publicationSignal wait.Signal
-	mutex             sync.Mutex
-	controller        *controller.Controller
+	// publicationSignal and unblockingSignal follow each round.
+	publicationSignal, unblockingSignal wait.Signal
+	mutex                               sync.Mutex
+	controller                          *controller.Controller
 }
 
 // runTerm runs the controller until another node takes the lease, the controller resigns or ctx ends. It returns the
@@ -34,7 +34,10 @@ type term struct {
 func (s *Service) runTerm(ctx context.Context, lease ring.Lease) ring.Lease {
 	config := s.config.Controller
 	config.ClusterID = cmp.Or(config.ClusterID, rand.Text())
-	t := &term{service: s, roundSignal: wait.NewSignal(), publicationSignal: wait.NewSignal(), controller: controller.New(config)}
+	t := &term{
+		service: s, roundSignal: wait.NewSignal(), publicationSignal: wait.NewSignal(), unblockingSignal: wait.NewSignal(),
+		controller: controller.New(config),
+	}
 	s.term.Store(t)
 	s.config.Logger.Info("this node is now the ring controller")
 
@@ -44,7 +47,8 @@ func (s *Service) runTerm(ctx context.Context, lease ring.Lease) ring.Lease {
 		defer endTerm()
 		t.runRounds(termContext)
 	})
-	rounds.Go(func() { t.runPublications(termContext) })
+	rounds.Go(func() { t.runPublications(termContext, t.publicationSignal, false) })
+	rounds.Go(func() { t.runPublications(termContext, t.unblockingSignal, true) })
 	lease = s.renewLease(termContext, lease)
 	endTerm()
 	rounds.Wait()
@@ -143,6 +147,7 @@ func (t *term) runRound(ctx context.Context) error {
 	next, err := t.controller.Decide(time.Now(), stored.Ring, statuses, baselines)
 	t.mutex.Unlock()
 	t.publicationSignal.Notify()
+	t.unblockingSignal.Notify()
 	if err != nil || next == nil {
 		return err
 	}

@@ -119,11 +119,15 @@ func (r *Repairer) publishOrDefer(ctx context.Context, publishObjects func(conte
 	if err != nil || !hasDeferred {
 		return errors.Join(publishError, err)
 	}
+	r.publishIntactDeferred(ctx)
+	return publishObjects(ctx)
+}
+
+func (r *Repairer) publishIntactDeferred(ctx context.Context) {
 	// It fails for the corrupt sections, and the background job repeats it for the others.
 	if err := r.config.Publisher.PublishDeferred(ctx); err != nil {
 		r.config.Logger.Warn("the recovery leaves deferred sections unpublished", "error", err)
 	}
-	return publishObjects(ctx)
 }
 
 // ReplaceCorruptMarkers lets the tenants whose deferrals could not be recorded wait for a rebuild, so that the others need not.
