@@ -43,7 +43,7 @@ queue. It therefore rewrites the whole tenant, which also removes the duplicates
 
 A quarantine prefix of its own would need a second path through listing, caching, queries, verification and repair. A
 sealed entry in the manifest would be missed by queries that skip the manifest. The record instead gets a level-0 object
-that no reader accepts, for which all those paths exist. Its partition cannot retire until an operator abandons it.
+that no reader accepts, for which all those paths exist. A recovery or a scale-down defers it like any corrupt section.
 
 ## The deletion queue
 
