@@ -291,6 +291,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A signal dropped the last lines of a pipe](bugs/clients/signal-dropped-the-end-of-a-pipe.md)
 - [`--step` refused days](bugs/clients/step-flag-refused-days.md)
 - [One rejected line stopped Telegraf for good](bugs/clients/telegraf-stopped-at-rejected-item.md)
+- [An import without the scope read can repeat or reorder lines (open)](bugs/clients/write-only-import-repeats-or-reorders-lines.md)
 
 ## bugs/clocks
 
@@ -658,7 +659,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A takeover dropped the first alert of a group](bugs/rules/takeover-dropped-first-alert.md)
 - [A takeover lost a resolution that was stored but not sent](bugs/rules/takeover-lost-resolution.md)
 - [A takeover of rules needed the bucket](bugs/rules/takeover-needed-the-bucket.md)
-- [A takeover omits an alert that its predecessor did not deliver (open)](bugs/rules/takeover-omits-an-undelivered-alert.md)
+- [A takeover omits an alert that its predecessor did not deliver (partly fixed)](bugs/rules/takeover-omits-an-undelivered-alert.md)
 - [An alert that fired only during a takeover was sent only as resolved](bugs/rules/takeover-omitted-short-alerts.md)
 - [A takeover repeated a sample that was up to an interval old](bugs/rules/takeover-repeats-an-old-sample.md)
 - [The templates of one rule took 700 MiB](bugs/rules/template-caches.md)
@@ -680,7 +681,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`admin compact` never returned while a level-0 object was missing](bugs/storage/compact-hung-on-a-missing-object.md)
 - [Concurrent erasures exhausted the conflict retries](bugs/storage/concurrent-erasures.md)
 - [A corrupt identity was not reported as damage](bugs/storage/corrupt-identity-was-not-named.md)
-- [A corrupt ledger or level-0 section stops a scale-down of running nodes (open)](bugs/storage/corrupt-ledger-stops-a-scale-down.md)
+- [A corrupt ledger or level-0 section stopped a scale-down of running nodes](bugs/storage/corrupt-ledger-stops-a-scale-down.md)
 - [One corrupt listing made a rebuild lose lines, and a recovery omit them](bugs/storage/corrupt-listing-lost-lines.md)
 - [A damaged manifest with a corrupt marker stopped a recovery](bugs/storage/corrupt-marker-stopped-a-recovery.md)
 - [One corrupt section gave every tenant 503 after a scale-down](bugs/storage/corrupt-section-stopped-a-scale-down.md)
@@ -700,6 +701,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A publication that outlasted two garbage collections never committed](bugs/storage/long-publication-never-committed.md)
 - [After the loss of the ring, a short listing hid flushed lines](bugs/storage/lost-ring-hid-level0-objects.md)
 - [Two merges each omitted a line because of the other's copy](bugs/storage/merges-omitted-each-others-copy.md)
+- [A missing level-0 object stops a recovery or a scale-down (open)](bugs/storage/missing-level0-object-stops-a-recovery.md)
 - [One node's file decided a new tenant's retention](bugs/storage/new-tenant-retention-from-one-file.md)
 - [Retention stopped without a node of the compactor role](bugs/storage/no-compactor-stopped-retention.md)
 - [One node's corrupt reads replaced intact version markers](bugs/storage/one-nodes-reads-replaced-intact-markers.md)
