@@ -67,7 +67,8 @@ func TestWorkOfACountIsLinearInResentPushesOfOneLine(t *testing.T) {
 }
 
 func TestCountComparesAPushWholeIfItsRecordsAlternateBetweenPartitions(t *testing.T) {
-	const lineCount, recordLength = 8000, 2000
+	// An origin up to model.LevelCount is a level, which different pushes share.
+	const lineCount, recordLength, contentHash = 8000, 2000, 1 << 40
 	c := newTestCluster(t, 3, disableHedges)
 	c.queriers[0].Metrics.CellBytes = 256 << 10
 	for arrival := range int64(2) {
@@ -75,7 +76,7 @@ func TestCountComparesAPushWholeIfItsRecordsAlternateBetweenPartitions(t *testin
 			run := model.Run{Key: newKey("app", "web")}
 			for position := index * recordLength; position < (index+1)*recordLength; position++ {
 				run.Entries = append(run.Entries, model.Entry{
-					Timestamp: testStart + 1, Arrival: arrival, Origin: 1, Position: uint32(position), Line: fmt.Appendf(nil, "line %05d", position),
+					Timestamp: testStart + 1, Arrival: arrival, Origin: contentHash, Position: uint32(position), Line: fmt.Appendf(nil, "line %05d", position),
 				})
 			}
 			c.pushRuns(index%2, run)

@@ -17,3 +17,6 @@ can repeat lines of both, and their verification reports that unless it ends bef
 **Tests.** `TestIdentityOfAnImportedEntryIsIndependentOfTheLevelsInItsTie` compares a single entry with a tie again. `TestIdentityOfAnImportedEntryIsIndependentOfTheFilterOfItsExport`,
 `TestImportedTieKeepsItsOrderAndEqualEntriesWithAnyLevelsAndExemption` and `TestImportsOfExportsWithDifferentFiltersStoreATieWithLevelsOnceAndInOrder`.
 `TestIdentityOfAnEntryInALargeImportedTieIsIndependentOfTheFilter` is expected to fail.
+
+**A changed test.** A count no longer takes an origin up to `model.LevelCount` for the hash of one push. `TestCountComparesAPushWholeIfItsRecordsAlternateBetweenPartitions`
+had used the origin 1 for such a hash, and failed. It now uses a large one, with the same limit. A resent push with fine timestamps and explicit levels is thus compared entry by entry, like one without levels.
