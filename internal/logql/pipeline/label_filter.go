@@ -65,7 +65,7 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 		testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
 	}
 	filter, isNumeric := node.(*syntax.NumericFilter)
-	if isNumeric && filter.Type == syntax.TypeNumber && !math.IsNaN(filter.Value) && getExactValue(filter) == nil {
+	if isNumeric && filter.Type == syntax.TypeNumber && !math.IsNaN(filter.Value) && !hasLongLiteral(filter) {
 		compare := filter.Operator.Compare
 		compiled.testNumber = &numberTest{filter.Value, [...]bool{compare(-1, 0), compare(0, 0), compare(1, 0)}}
 	}
@@ -142,10 +142,16 @@ func compileStringFilter(matcher model.Matcher) (stage, error) {
 	}, nil
 }
 
-// getExactValue returns the literal of node if another number, such as an ID or a time with nanoseconds, may round to the
-// same float. Otherwise it returns nil.
+// hasLongLiteral reports whether the literal of node, such as an ID or a time with nanoseconds, may round to the same float as
+// another number of at most syntax.MaxExactDigits bytes.
+func hasLongLiteral(node *syntax.NumericFilter) bool {
+	return math.Abs(node.Value) >= 1<<53 || node.Value != 0 && len(node.Literal) > syntax.MaxExactDigits
+}
+
+// getExactValue returns the literal of node if it is a finite number other than 0, and otherwise nil. The exponent of a text that
+// rounds to 0 is unbounded, and so is the cost of parsing it exactly.
 func getExactValue(node *syntax.NumericFilter) (exact *big.Rat) {
-	if node.Type == syntax.TypeNumber && (math.Abs(node.Value) >= 1<<53 || node.Value != 0 && len(node.Literal) > syntax.MaxExactDigits) {
+	if node.Type == syntax.TypeNumber && node.Value != 0 {
 		exact, _ = new(big.Rat).SetString(node.Literal)
 	}
 	return exact
@@ -153,7 +159,7 @@ func getExactValue(node *syntax.NumericFilter) (exact *big.Rat) {
 
 func compileNumericFilter(node *syntax.NumericFilter) stage {
 	name, failure := []byte(node.Name), newConversionError("LabelFilterErr", node.Name, node.Type)
-	exactValue := getExactValue(node)
+	exactValue, isLongLiteral := getExactValue(node), hasLongLiteral(node)
 	return func(s *state) bool {
 		text, _ := s.get(name)
 		if len(text) == 0 {
@@ -164,7 +170,7 @@ func compileNumericFilter(node *syntax.NumericFilter) stage {
 			s.setError(failure)
 			return true
 		}
-		if value == node.Value && exactValue != nil && len(text) <= syntax.MaxQuantityBytes {
+		if value == node.Value && exactValue != nil && (isLongLiteral || len(text) > syntax.MaxExactDigits) && len(text) <= syntax.MaxQuantityBytes {
 			if parsed, isDecimal := new(big.Rat).SetString(string(text)); isDecimal {
 				return node.Operator.Compare(float64(parsed.Cmp(exactValue)), 0)
 			}
