@@ -143,25 +143,50 @@ func (a *assignment) apply(s *state) {
 	}
 }
 
-// decolorize removes the ANSI control sequences ESC [ parameters final-byte from the line.
+// measureTerminalSequence returns the length of the CSI, OSC or charset sequence at the start of text, which follows an ESC, or 0 if
+// there is none. It must agree with terminalSequencePattern of the web page.
+func measureTerminalSequence(text []byte) int {
+	isInRange := func(index int, low, high byte) bool {
+		return index < len(text) && low <= text[index] && text[index] <= high
+	}
+	switch {
+	case bytes.HasPrefix(text, []byte("[")):
+		length := 1
+		for isInRange(length, '0', '?') {
+			length++
+		}
+		for isInRange(length, ' ', '/') {
+			length++
+		}
+		if isInRange(length, '@', '~') {
+			return length + 1
+		}
+	case bytes.HasPrefix(text, []byte("]")):
+		if end := bytes.IndexAny(text, "\a\x1b"); end >= 0 && text[end] == '\a' {
+			return end + 1
+		} else if end >= 0 && bytes.HasPrefix(text[end+1:], []byte(`\`)) {
+			return end + 2
+		}
+	case bytes.HasPrefix(text, []byte("(")) && isInRange(1, '0', 'B'):
+		return 2
+	}
+	return 0
+}
+
+// decolorize removes the sequences of measureTerminalSequence from the line.
 func decolorize(s *state) bool {
-	introducer := []byte("\x1b[")
+	introducer := []byte("\x1b")
 	before, rest, found := bytes.Cut(s.line, introducer)
 	if !found {
 		return true
 	}
 	line := append(s.arena, before...)
 	for found {
-		length := 0
-		for length < len(rest) && '0' <= rest[length] && rest[length] <= '?' {
-			length++
-		}
-		if length < len(rest) && '@' <= rest[length] && rest[length] <= '~' {
-			rest = rest[length+1:]
-		} else {
+		length := measureTerminalSequence(rest)
+		if length == 0 {
 			line = append(line, introducer...)
 		}
-		before, rest, found = bytes.Cut(rest, introducer)
+		before, rest, found = bytes.Cut(rest[length:], introducer)
 		line = append(line, before...)
 	}
 	s.line = s.commit(line)

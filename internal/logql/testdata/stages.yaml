@@ -61,6 +61,9 @@
 - {line: 'source:2001:db8::1: closed', stages: '|= ip("2001:db8::1")'}
 - {line: 'm=new', stages: '| logfmt | line_format "{{.m}}" != "m="', output: new, labels: {m: new}}
 - {line: "r\e[1med", stages: '| decolorize |= "red"', output: red}
+- {line: "\e[31mERROR\e(B\e[m failed\e[2 q", stages: '| decolorize |= "ERROR failed"', output: ERROR failed}
+- {line: "\e]8;;url\e\\link\e]8;;\a text", stages: '| decolorize', output: link text}
+- {line: "\e]0;a \e\e[mb \e(x \e[1\e(", stages: '| decolorize', output: "\e]0;a \eb \e(x \e[1\e("}
 
 # Parsers.
 - {line: '{"a":"\u00e9\n\ud83d\ude00\ud83d","1x":-1e3,"é":null,"é.":0}', stages: '| json', labels: {a: "é\n😀\uFFFD", _1x: "-1e3", __: "0"}}

@@ -15,3 +15,10 @@ took `-` and `_` for letters. It also missed every stream whose `service_name` h
 selector is `!=""`, as in the example of `ringlog export`. A color code between two letters still hides the word.
 
 **Test.** "a text search finds an ID with a color code, in a service whose name has a line break", which failed without the fix.
+
+## Other terminal sequences
+
+**Found by** an independent tester (a model), on clients. A search missed a line whose color ended with `tput sgr0`, which writes `ESC ( B`. The page omitted
+charset, OSC and all CSI sequences, but `decolorize` only CSI sequences without intermediate bytes. It now removes the same ones. Nodes of the previous release do not, until they are upgraded.
+
+**Test.** `TestStageCases`, of which two new cases failed without the fix.
