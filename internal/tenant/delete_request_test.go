@@ -109,3 +109,14 @@ func TestRequestWithTheVersionOfItsArrivalUndoesNoLaterCancellation(t *testing.T
 		requireNoError(t, addRequest(time.Now()))
 	})
 }
+
+func TestProcessedRequestIsKeptWithTheLongestRetention(t *testing.T) {
+	store := newTestStore(t, buckettest.NewMemory(), "")
+	requireNoError(t, setAcmeRetention(store, 2562047*time.Hour))
+	addOpenEndedRequest(t, store, 0)
+	requireNoError(t, store.FinishErasure(t.Context(), startErasure(t, store, defaultCancelPeriod+time.Hour)))
+	for _, now := range []time.Time{requestTime.Add(-time.Hour), requestTime.AddDate(1, 0, 0)} {
+		requireNoError(t, store.RemoveExpiredRequests(t.Context(), "acme", now))
+		checkEqual(t, 1, len(store.GetLifecycle("acme").DeleteRequests))
+	}
+}

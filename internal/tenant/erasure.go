@@ -212,8 +212,9 @@ func (r *Registry) RemoveExpiredRequests(ctx context.Context, tenant string, now
 		current, retention := content.getLifecycle(tenant), content.getRetentionPolicy(tenant).getLongestPeriod()
 		// The status of a request for old lines stays visible.
 		requests := slices.DeleteFunc(slices.Clone(current.DeleteRequests), func(request DeleteRequest) bool {
-			lifetime := max(retention, time.Duration(request.EarlierRetention)) + requestGracePeriod
-			return request.ID != current.GetTenantDeletionID() && request.IsProcessed && min(now.Sub(request.Created), now.Sub(time.Unix(0, request.End))) > lifetime
+			// The sum of a retention and requestGracePeriod may overflow a time.Duration.
+			cutoff := now.Add(-max(retention, time.Duration(request.EarlierRetention))).Add(-requestGracePeriod)
+			return request.ID != current.GetTenantDeletionID() && request.IsProcessed && request.Created.Before(cutoff) && time.Unix(0, request.End).Before(cutoff)
 		})
 		return Lifecycle{current.State, requests}, len(requests) < len(current.DeleteRequests)
 	}
