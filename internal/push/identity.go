@@ -13,8 +13,8 @@ import (
 	"ringlog/internal/version"
 )
 
-// IdentityFeature covers the reference limits, plausibleTimestamps and Batch.UntimedHash. Without it, a push gets the identities
-// that the nodes of the previous release give to its other attempts.
+// IdentityFeature covers the reference limits, plausibleTimestamps, Batch.UntimedHash and Request.Nonce. Without it, a push gets the
+// identities that the nodes of the previous release give to its other attempts.
 var IdentityFeature = version.Feature{Name: "the identity that is independent of limits and arrival times", Version: 2}
 
 // runBuffers is the memory that buildRuns reuses.
@@ -93,7 +93,7 @@ var plausibleTimestamps = model.TimeRange{Min: minPlausibleTimestamp, Max: int64
 // which must change neither the content hash nor the clock resolution of the other entries.
 const missingTimestamp = 0
 
-// fillMissingTimestamps replaces missingTimestamp with b.defaultTimestamp, and sets Batch.UntimedHash.
+// fillMissingTimestamps replaces missingTimestamp with b.defaultTimestamp, applies request.Nonce to those entries, and sets Batch.UntimedHash.
 func (b *builder) fillMissingTimestamps(request *Request) {
 	if !b.acceptsMissingTimestamp {
 		return
@@ -101,7 +101,8 @@ func (b *builder) fillMissingTimestamps(request *Request) {
 	for _, run := range b.runs {
 		missingCount := 0
 		for ; missingCount < len(run.Entries) && run.Entries[missingCount].Timestamp == missingTimestamp; missingCount++ {
-			run.Entries[missingCount].Timestamp = b.defaultTimestamp
+			entry := &run.Entries[missingCount]
+			entry.Timestamp, entry.Origin = b.defaultTimestamp, cmp.Or(request.Nonce, entry.Origin)
 		}
 		if missingCount > 0 {
 			if request.KeyHash != 0 && !request.UsesEarlierIdentity {

@@ -1,6 +1,7 @@
 package push
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -102,7 +103,9 @@ type Request struct {
 	KeyHash uint64
 	// Arrival is the result of NextArrival on the node that received the push from the client.
 	Arrival int64
-	Body    []byte
+	// Nonce, unless it is 0, is the origin of the entries without a timestamp. It is a result of GenerateNonce on that node.
+	Nonce uint64
+	Body  []byte
 	// Mapping may be nil.
 	Mapping *Mapping
 	// UsesEarlierIdentity is set unless IdentityFeature was active on the node that received the push from the client.
@@ -164,6 +167,15 @@ func HashIdempotencyKey(key string) uint64 {
 		return 0
 	}
 	return max(xxh3.HashString(key), 1)
+}
+
+// GenerateNonce returns the Nonce of r, which separates equal pushes that get one Arrival on different nodes. It is 0 for a push with a
+// key, whose resends need the same origin, and while a node of the previous release may decode r. It is never a result of getLevelOrigin.
+func (r *Request) GenerateNonce() uint64 {
+	if r.KeyHash != 0 || r.UsesEarlierIdentity {
+		return 0
+	}
+	return rand.Uint64() | 1<<63
 }
 
 // maxClockRegression is the largest backward step of the clock across which arrivals still increase.

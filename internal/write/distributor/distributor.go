@@ -194,7 +194,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 		}()
 	}
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
-	j.request.Arrival = push.NextArrival(d.config.Clock.Now())
+	j.request.Arrival, j.request.Nonce = push.NextArrival(d.config.Clock.Now()), j.request.GenerateNonce()
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
 	// This follows the arrival, by which a deletion of the tenant separates the entries of two owners.

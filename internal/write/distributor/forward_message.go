@@ -33,6 +33,8 @@ type forwardHeader struct {
 	// SenderCountsRefusals makes the receiver report forwardResponse.RefusedBytes instead of adding them to the usage, since the
 	// sender may make a second attempt. It requires refusedBytesFeature.
 	SenderCountsRefusals bool `cbor:"13,keyasint,omitempty" since:"2"`
+	// Nonce requires UsesCurrentIdentity.
+	Nonce uint64 `cbor:"14,keyasint,omitempty" since:"2"`
 }
 
 var (
