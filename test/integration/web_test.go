@@ -3,13 +3,16 @@
 package integration
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/require"
@@ -25,13 +28,20 @@ func TestWebPage(t *testing.T) {
 	require.NoError(t, err)
 	_, token, err := tenant.NewRegistry(store).CreateToken(t.Context(), "acme", []tenant.Scope{tenant.ScopeRead, tenant.ScopeWrite}, "test")
 	require.NoError(t, err)
-	t.Log(runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "--test-concurrency=1",
+	output := runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "--test-concurrency=1",
 		"web.test.js", "web_accuracy.test.js", "web_faults.test.js", "web_incident.test.js", "web_live.test.js", "web_selection.test.js",
 		"web_stopped_bucket.test.js"),
 		"CHROMIUM_PATH="+findProgram(t, "chromium"),
 		"OTHER_HEADER_NODE_URL="+headerCluster.Nodes[1].HTTPURL, "NODE_CONTROL_URL="+serveNodeControl(t, headerCluster.Nodes[0]),
 		"BUCKET_CONTROL_URL="+serveNodeControl(t, headerCluster.Objstore), "TLS_PROXY_URL="+serveTLSProxy(t, headerCluster.Nodes[1]),
-		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token))
+		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token)
+	t.Log(output)
+	knownbug.Expect(t, "Exclude can hide lines of another pattern", func() error {
+		if diagnostic := "Exclude has hidden a line of another row"; strings.Contains(output, diagnostic) {
+			return errors.New(diagnostic)
+		}
+		return nil
+	})
 }
 
 // serveTLSProxy returns the URL, with a path prefix, of a reverse proxy of node.

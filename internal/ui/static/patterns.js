@@ -45,6 +45,9 @@ const formatPattern = (text) => text.split("<_>").map(removeTerminalSequences).j
 
 export async function fetchPatternTable(search) {
   const { query, estimates } = await fetchEstimates(search);
+  if (estimates.some(({ regexp }) => !regexp)) {
+    throw new Error("A node of the previous release has answered. Patterns need an upgraded node; try again.");
+  }
   const patterns = groupByPattern(estimates);
   const totalCount = sumNumbers(patterns.map(({ count }) => count));
   const createLevel = (level) =>

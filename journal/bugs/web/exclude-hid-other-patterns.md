@@ -28,3 +28,14 @@ Now the length of a word never ends a pattern: a long word is one placeholder, l
 
 A fourth tester found a regression of that fix: a line of 132 `=` had the pattern `<_>`, so its Exclude hid every line of one word. A long delimiter shared its expression with a line break.
 Now its first 128 bytes stay in the pattern. **Test.** `TestRegexpOfALongDelimiterMatchesNoLineWithoutIt`, which failed without the fix.
+
+## During an upgrade
+
+**Found by** an independent tester (a model), on clients. If a node of the previous release answered the new page, the patterns had no `regexp`. They shared one row, whose Exclude hid every line.
+The page now shows an error instead. **Test.** "patterns without a regexp, from the previous release, give an error instead of a table", which failed without the fix.
+
+## Open: patterns that overlap in part
+
+The same tester showed that excluding `<_> /health status=<_>` hides the lines `GET /health status=ERROR` of the row `GET <_> status=ERROR`. No fix was implemented. Joining the rows
+word by word would also join patterns that share no line, such as `<_> done` and `GET <_>`. Evidence of a shared line needs the sampled lines, which the server does not keep, or a query for each pair.
+`TestWebPage` has the expected failure.

@@ -58,6 +58,27 @@ test("a pattern shares its row with the patterns whose lines it matches", async 
   await waitForTexts(page, "#patterns code", ["other"]);
 });
 
+test("patterns without a regexp, from the previous release, give an error instead of a table", async (context) => {
+  await pushLines("earlier-patterns", ["order 1"]);
+  const data = [{ pattern: "order <_>", level: "unknown", samples: [[1, 1]] }];
+  const prepare = (page) => page.route("**/patterns", (route) => route.fulfill({ json: { status: "success", data } }));
+  const page = await openPage(context, { tenant: "earlier-patterns", query, patterns: 1 }, { prepare });
+  await page.locator("#patterns").getByText("previous release").waitFor();
+});
+
+// TestWebPage expects the diagnostic, which shows a known issue.
+test("Exclude removes a row whose pattern overlaps another in part", async (context) => {
+  const tenant = "partial-overlap";
+  const probes = createLines(20, (index) => `${index % 2 ? "GET" : "HEAD"} /health status=200`);
+  await pushLines(tenant, [...probes, "GET /health status=ERROR", "GET /pay status=ERROR"]);
+  const page = await openPage(context, { tenant, query, patterns: 1 });
+  await waitForTexts(page, "#patterns td:first-child", ["20", "2"]);
+  await page.getByRole("row", { name: "/health" }).getByRole("button", { name: "Exclude" }).click();
+  const counts = page.locator("#patterns td:first-child");
+  await counts.getByText("20").waitFor({ state: "detached" });
+  if ((await counts.textContent()) !== "2") context.diagnostic("Exclude has hidden a line of another row");
+});
+
 test("Exclude filters lines after drop and keep", async (context) => {
   const tenant = "dropped-labels";
   await pushLines(tenant, ["order 1", "order 2", "other"], { pod: "a" });
