@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -149,6 +150,11 @@ func (s *alertStore) readChange(ctx context.Context) (*storedAlerts, bucket.ETag
 
 func (s *alertStore) setKnown(object storedAlerts, etag bucket.ETag) {
 	s.known.Store(&objectSummary{etag: etag, time: object.Time, alertSummary: object.Rules.summarize()})
+}
+
+// getKnownTime returns the time of s.known, or the zero time before the first read.
+func (s *alertStore) getKnownTime() time.Time {
+	return cmp.Or(s.known.Load(), &objectSummary{}).time
 }
 
 // loadChange calls apply if another writer has changed the object, and returns the changeCount that the caller's state then has.

@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +24,11 @@ const (
 	replayDuration = time.Second
 	// holdPollInterval is how often a sender checks whether it must still hold its resolutions.
 	holdPollInterval = 100 * time.Millisecond
+	// handbackReadTimeout bounds the wait of a replay for the stored alerts after a handback. It covers the backoff of saveAlerts and its
+	// read, and is within catchUpWindow.
+	handbackReadTimeout = 20 * time.Second
+	// handbackPollInterval is how often a replay after a handback tries to read the stored alerts.
+	handbackPollInterval = time.Second
 	// savePollInterval is how often a replay checks whether its state is stored.
 	savePollInterval = 20 * time.Millisecond
 
@@ -172,7 +176,8 @@ func (s *alertSender) listNotifications(state *groupState) (notifications []noti
 	s.markedResolutions = map[string]resolution{}
 	for labels, item := range resolutions {
 		isMarked, hasStoredEnd := s.checkMark(labels, item)
-		isUnsent := item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) ||
+		isLeftToSuccessor := item.StartsAt.Before(s.unconfirmedHandoverTime) && item.EndsAt.After(s.store.getKnownTime())
+		isUnsent := !isLeftToSuccessor && item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) ||
 			hasStoredEnd && state.undeliveredStartTimes[labels].Equal(item.StartsAt) && !s.deliveredStartTimes[labels].Equal(item.StartsAt)
 		if isUnsent && !s.isOutdated(state) {
 			item.EndsAt, startTimes[labels], isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), item.StartsAt, true
@@ -228,6 +233,8 @@ type alertSender struct {
 	hasRestarted bool
 	// isCopyCurrent is set if another evaluator has answered during the last getConfirmedState.
 	isCopyCurrent bool
+	// unconfirmedHandoverTime is the result of getUnconfirmedHandoverTime in the last getConfirmedState.
+	unconfirmedHandoverTime time.Time
 	// recoveryTime is when isAwaitingSuccessor has first found the bucket readable, or zero.
 	recoveryTime time.Time
 }
@@ -254,6 +261,10 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	if err != nil || state == nil {
 		s.hasRestarted = false
 		return resendInterval, err
+	}
+	// Only the stored alerts show exactly what the successor has sent, so a replay waits for them.
+	if time.Since(s.unconfirmedHandoverTime) < handbackReadTimeout && s.hasUnsavedReplay(state) {
+		return handbackPollInterval, nil
 	}
 	// An evaluation may have become due or ended during the confirmation. With a slow bucket one always has, so a delivery restarts only once.
 	if !s.hasRestarted && !s.store.isUnreachable.Load() && (s.getSuccessorDelay(state) > 0 || s.hasUnsavedReplay(state)) {
@@ -307,7 +318,7 @@ func (r resolution) isUnsent(stateTime, predecessorTime, sentTime time.Time, isC
 
 // hasUnsavedReplay reports whether the stored alerts precede an unsent resolution of state.
 func (s *alertSender) hasUnsavedReplay(state *groupState) bool {
-	return s.hasReplayAfter(state, cmp.Or(s.store.known.Load(), &objectSummary{}).time)
+	return s.hasReplayAfter(state, s.store.getKnownTime())
 }
 
 // hasReplayAfter reports whether state has an unsent resolution that ends after instant.
@@ -371,6 +382,7 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 		}
 	}
 	s.isCopyCurrent = s.isCopyConfirmedSince(s.tenant, checkTime)
+	s.unconfirmedHandoverTime = s.getUnconfirmedHandoverTime(hasReadStore)
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -383,6 +395,16 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 		return nil, errNotEvaluating
 	}
 	return state, nil
+}
+
+// getUnconfirmedHandoverTime returns handoverTime if neither a copy nor the stored alerts show what the successor has sent since, and
+// otherwise the zero time.
+func (s *alertSender) getUnconfirmedHandoverTime(hasReadStore bool) time.Time {
+	handoverTime := s.handoverTime.Load()
+	if handoverTime == nil || hasReadStore || s.canFetchCopies() || s.store.getKnownTime().After(*handoverTime) {
+		return time.Time{}
+	}
+	return *handoverTime
 }
 
 // waitForCurrentState returns the published state once it is not outdated, or after copyConfirmationTimeout.

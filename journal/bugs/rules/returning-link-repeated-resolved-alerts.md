@@ -14,3 +14,12 @@ to the store had succeeded, and still failed 4 of 12 timings. **Cost:** one GET 
 **Test.** `TestEvaluatorThatRegainsTheBucketAtClusterVersion1RepeatsNoResolvedAlert` failed 7 of 12 timings without the fix.
 
 That tester also found that [edits of an overloaded group dropped its short alerts](edits-stopped-the-backfill.md).
+
+**A degraded link.** Another independent tester (a model), on histories, let the link return slow (2.2 s) or flaky (60% errors) for 15 s, and got 8 to 46 repeated alerts.
+The new read failed, and the delivery went on with the replay. At cluster version 1, a replay now waits for a successful read, for up to 20 s from the last request in which the
+node left its tenants to a peer. After that it omits the unsaved alerts that began before that request. A first version waited for 15 s, which the backoff of the save could outlast.
+
+**Cost.** That wait delays all notifications of the group. If no read succeeds in it, an alert of the successor's last 3 s can still be repeated, since omitting it could lose it,
+and an alert is lost if it began before that request and neither node has sent it. Cluster version 2 is unchanged.
+
+**Test.** `TestEvaluatorThatRegainsADegradedLinkAtClusterVersion1RepeatsNoResolvedAlert` failed 26 of 36 timings without the fix.
