@@ -231,6 +231,8 @@ type alertSender struct {
 	deliveredStartTimes map[string]time.Time
 	// hasRestarted is set if the current delivery has already discarded a confirmed state.
 	hasRestarted bool
+	// hasAborted is set from a failed confirmation between two batches until a delivery is complete.
+	hasAborted bool
 	// isCopyCurrent is set if another evaluator has answered during the last getConfirmedState.
 	isCopyCurrent bool
 	// unconfirmedHandoverTime is the result of getUnconfirmedHandoverTime in the last getConfirmedState.
@@ -277,7 +279,16 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	sendTime := time.Now()
 	s.sentDigest = 0
 	notifications, startTimes, isReplay := s.listNotifications(state)
+	confirmationTime := sendTime
 	for batch := range slices.Chunk(notifications, notificationBatchSize) {
+		// A successor may have taken over during an earlier batch. Two evaluators outdate each other continually, so the next delivery is not aborted.
+		if time.Since(confirmationTime) > callTimeout && !s.hasAborted {
+			if confirmed, err := s.getConfirmedState(ctx); confirmed == nil || confirmed.changeCount != state.changeCount {
+				s.hasAborted = true
+				return 0, err
+			}
+			confirmationTime = time.Now()
+		}
 		body, err := json.Marshal(batch)
 		if err == nil {
 			err = s.deliver(ctx, operationSendAlerts, s.baseURL.JoinPath("api/v2/alerts"), http.Header{"Content-Type": {"application/json"}}, body)
@@ -286,6 +297,7 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
+	s.hasAborted = false
 	s.recordFiringAlerts(state, startTimes)
 	for labels, startTime := range state.undeliveredStartTimes {
 		if startTimes[labels].Equal(startTime) {
