@@ -290,6 +290,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A second export truncated the file that the first had finished](bugs/clients/second-export-truncated-a-finished-file.md)
 - [A signal dropped the last lines of a pipe](bugs/clients/signal-dropped-the-end-of-a-pipe.md)
 - [`--step` refused days](bugs/clients/step-flag-refused-days.md)
+- [Telegraf lost repeated lines with a coarse clock](bugs/clients/telegraf-lost-repeated-lines.md)
 - [One rejected line stopped Telegraf for good](bugs/clients/telegraf-stopped-at-rejected-item.md)
 - [An import without the scope read can repeat or reorder lines (open)](bugs/clients/write-only-import-repeats-or-reorders-lines.md)
 
@@ -346,6 +347,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Two edits of a long `retention_stream` doubled a resent backfill](bugs/deletion/limit-on-expiries-doubled-a-resend.md)
 - [The limit of 64 deletions let expired lines return](bugs/deletion/limit-on-expiries-returned-expired-lines.md)
 - [A node of the earlier release committed an upgraded node's longer retention](bugs/deletion/longer-retention-forwarded-to-an-old-node.md)
+- [The longest retention made the cluster forget processed delete requests](bugs/deletion/longest-retention-forgot-requests.md)
 - [A push of thousands of days delayed other tenants' deletions](bugs/deletion/many-days-blocked-deletions.md)
 - [A merge that also expired lines billed a resend](bugs/deletion/merge-with-expiry-billed-resend.md)
 - [Old nodes double a resent import after a repair](bugs/deletion/old-nodes-double-import-after-repair.md)
@@ -393,6 +395,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A large HTTP/2 push over a distant link always timed out](bugs/ingestion/distant-upload-always-timed-out.md)
 - [A document that resembled an action rejected its whole bulk request](bugs/ingestion/document-like-an-action-rejected-the-bulk.md)
 - [Each node admitted a large push of a tenant far over its limit](bugs/ingestion/each-node-admitted-a-large-push.md)
+- [Equal pushes without a timestamp were stored once if two nodes received them in one microsecond](bugs/ingestion/equal-untimed-pushes-were-merged.md)
 - [An event's time silently became the arrival time](bugs/ingestion/event-time-became-arrival-time.md)
 - [A failed push stayed charged on other nodes](bugs/ingestion/failed-push-stayed-charged.md)
 - [Loki protobuf with `x-snappy-framed` always got 400](bugs/ingestion/framed-snappy-protobuf.md)
@@ -498,6 +501,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A result of half the limit got 400 or 503 if its lines shared a timestamp](bugs/queries/large-results-with-one-timestamp.md)
 - [The largest tenant's query restarted until its timeout](bugs/queries/largest-query-restarted-until-its-timeout.md)
 - [A resumed tail omitted a late retry among many equal timestamps](bugs/queries/late-retry-among-equal-timestamps.md)
+- [A label filter rounded a long value if its literal was short](bugs/queries/long-value-was-rounded-for-a-short-literal.md)
 - [A metric query had half of the documented memory](bugs/queries/metric-result-limit.md)
 - [The template function `now` changed within a query](bugs/queries/now-changed-within-a-query.md)
 - [During the upgrade, a ratio counted lines twice](bugs/queries/old-workers-counted-a-ratio-twice.md)
@@ -634,6 +638,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The list of rules was invalid YAML](bugs/rules/invalid-rule-list.md)
 - [A cut-off evaluator fired resolved alerts again](bugs/rules/isolated-evaluator-fired-again.md)
 - [A late upload of alerts outlasted the deletion of its tenant](bugs/rules/late-alert-upload.md)
+- [A replaced evaluator sent the later batches of an old state](bugs/rules/later-batches-followed-a-resolution.md)
 - [A rule beyond `limit` kept an alert that had ended](bugs/rules/limit-kept-ended-alert.md)
 - [A node that was cut off used old rules for a minute](bugs/rules/missed-announcement.md)
 - [An evaluator without the bucket ran old rules](bugs/rules/old-rules-after-handover.md)
@@ -664,6 +669,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A takeover repeated a sample that was up to an interval old](bugs/rules/takeover-repeats-an-old-sample.md)
 - [The templates of one rule took 700 MiB](bugs/rules/template-caches.md)
 - [The duration of a query timeout counted toward `for`](bugs/rules/timeouts-counted-toward-for.md)
+- [Two evaluators can repeat a short alert after its resolution (open)](bugs/rules/two-evaluators-lack-a-delivery-record.md)
 - [Two evaluators in an outage repeated or dropped short alerts](bugs/rules/two-evaluators-repeated-short-alerts.md)
 - [Time without evaluations counted toward `for`](bugs/rules/unevaluated-time-counted.md)
 - [A rule upload outlasted the deletion of its tenant](bugs/rules/upload-outlasted-deletion.md)
