@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"ringlog/internal/bucket"
@@ -49,7 +48,11 @@ func PlanPrune(ctx context.Context, store bucket.Bucket, keepCount int) (*PruneP
 			}
 		}
 	}
-	unlisted := maps.Clone(isStored)
+	// An Entry has the size of the listing, which may be corrupt, so only the key decides whether a backup needs an object.
+	unlisted := map[string]Entry{}
+	for entry := range isStored {
+		unlisted[entry.getStoredKey()] = entry
+	}
 	for _, number := range plan.KeptNumbers {
 		inventory, err := readInventory(ctx, store, number)
 		if err == nil {
@@ -63,11 +66,11 @@ func PlanPrune(ctx context.Context, store bucket.Bucket, keepCount int) (*PruneP
 			return nil, fmt.Errorf("nothing was deleted: %w; make a new backup, and keep only those after the damaged one", err)
 		}
 		for _, entry := range inventory.Objects {
-			delete(unlisted, entry)
+			delete(unlisted, entry.getStoredKey())
 		}
 	}
 	newest := slices.Max(numbers)
-	for entry := range unlisted {
+	for _, entry := range unlisted {
 		if entry.BackupNumber <= newest {
 			plan.Objects, plan.Bytes = append(plan.Objects, entry), plan.Bytes+entry.Size
 		}

@@ -104,7 +104,7 @@ func FormatPackedKey(packKey, name string) string {
 // ListPackedNames returns the sorted names of the objects in store that belong in the pack packKey.
 func ListPackedNames(ctx context.Context, store bucket.Bucket, packKey string) (names []string, _ error) {
 	directory, packName := splitKey(packKey)
-	err := store.List(ctx, directory+strings.TrimPrefix(packName, packNamePrefix), func(info bucket.ObjectInfo) error {
+	err := store.List(bucket.WithRepeatedReads(ctx), directory+strings.TrimPrefix(packName, packNamePrefix), func(info bucket.ObjectInfo) error {
 		if name := strings.TrimPrefix(info.Key, directory); isObjectName(name) {
 			names = append(names, name)
 		}

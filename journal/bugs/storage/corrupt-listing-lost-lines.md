@@ -9,6 +9,10 @@ returned 20 of 30 lines, and garbage collection then deleted the intact object. 
 It is now also set where one listing alone selects the level-0 objects of a partition, the tenants, the ledgers with missing objects or required packs, the registered nodes,
 the backups, and the audit and usage objects.
 
+**Later.** A tester (a model) of that fix found two more. `backup prune` compared objects by their listed size too, so one corrupt size made it delete an object of a kept backup;
+`b4d8a7ee` refused instead. It now compares keys (`TestPruneKeepsANeededObjectWhoseListedSizeIsCorrupt`). A backup or a move omitted the arrival time of a keyed push, whose resend was then
+stored twice. Those are now listed twice (`TestCorruptListingOmitsNoNameFromAPack`). Both tests failed without their fix.
+
 **Not covered.** A fault that repeats exactly. The listings by which garbage collection, the erasure of a tenant's unlisted objects and the evaluators find their keys:
 an omission there lasts until the next listing.
 
