@@ -30,7 +30,9 @@ const (
 	// instead would make each step of some microseconds, such as a listing, wait for a whole timeSlice.
 	longSearchWeight = 2
 	// See Scheduler.SetLaggingTenants. The class and the tenant are both charged, so other tenants' searches keep their share.
-	laggingChargeFactor = 4
+	laggingChargeFactor = 5
+	// firstLaggingLevelTime is the compute time at which a search of a lagging tenant first drops by a level. See getPriority.
+	firstLaggingLevelTime = shortSearchTime / 16
 )
 
 // Slot is the right to use one core. It belongs to one goroutine. The methods of a nil *Slot only observe cancellation.
@@ -140,15 +142,27 @@ func (s *Slot) GetComputeTime() time.Duration {
 //
 // Under overload, the long ones are older than that limit. A search therefore also drops by one level at shortSearchTime, and by another
 // each time that its compute time has quadrupled. It follows all searches of higher levels, whatever their age.
-func (s *Slot) getPriority() int64 {
+//
+// The scans of a lagging tenant send so many tasks that their first shortSearchTime alone can queue for seconds. Its searches therefore
+// start at higher levels, and drop at firstLaggingLevelTime and each time that their compute time has doubled.
+//
+// isDemoted reports whether the search has dropped by a level. The caller must hold the scheduler's mutex.
+func (s *Slot) getPriority() (priority int64, isDemoted bool) {
 	if s.request.Class != Search {
-		return s.request.Priority
+		return s.request.Priority, false
 	}
 	postponement := min(postponementFactor*s.computeTime, maxPostponement)
 	for levelEnd := shortSearchTime; s.computeTime >= levelEnd; levelEnd *= 4 {
 		postponement += levelPostponement
 	}
-	return s.request.Priority + int64(postponement)
+	firstLevelTime := shortSearchTime
+	if s.scheduler.laggingTenants[s.request.Tenant] {
+		firstLevelTime = firstLaggingLevelTime
+	}
+	for levelEnd := shortSearchTime / 2; levelEnd >= firstLevelTime && levelEnd > s.computeTime; levelEnd /= 2 {
+		postponement -= levelPostponement
+	}
+	return s.request.Priority + int64(postponement), s.computeTime >= firstLevelTime
 }
 
 func (s *Slot) acquire(ctx context.Context) error {
@@ -225,9 +239,8 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 		s.tenant = state.queue.Hold(s.request.Tenant, 1)
 	} else if s.tenant == nil || class != s.request.Class || s.epoch != scheduler.epoch || scheduler.hasWaiters() {
 		start := scheduler.now
-		waiter := state.queue.Enqueue(fairqueue.Request{
-			Tenant: s.request.Tenant, Weight: 1, Priority: s.getPriority(), IsDemoted: class == Search && s.computeTime >= shortSearchTime,
-		}, s.sequence, start)
+		priority, isDemoted := s.getPriority()
+		waiter := state.queue.Enqueue(fairqueue.Request{Tenant: s.request.Tenant, Weight: 1, Priority: priority, IsDemoted: isDemoted}, s.sequence, start)
 		s.releaseIfHeld()
 		scheduler.grantSlots()
 		err := state.queue.Wait(ctx, waiter, &scheduler.mutex)

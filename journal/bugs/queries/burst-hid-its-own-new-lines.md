@@ -32,3 +32,18 @@ Turns were the wrong unit: each listing of 0.1 ms waited for a slice of 1 ms, wh
 two thirds of the tenant's time. `TestShortSearchesLeaveALongerOneTwoThirdsOfTheirTenantsTime` went from 1.29 s to 0.80 s, and `TestBriefStepsDoNotEachWaitForATimeSliceOfACostlySearch` failed before.
 The script's limit depends on placement and on the machine. In one run, the binary from before the regression failed it too: 5.6 to 6.5 s, and 5.4 s without the short searches.
 A draft with three quarters took 5.3 to 9.0 s, and 4.8 s without them. So no run on real processes shows a gain.
+
+## Beside a large backlog
+
+**Found by** a developer (a model), in `overload-3x`, after [the threshold of refusals was raised](../ingestion/backlog-limit-refused-bursts-that-fit.md). In two runs, 10 of 110 and 16 of 45 probes failed.
+
+**Cause.** A probe does not read the backlog, but it waited for the tasks that do. A task kept its level for its first 30 ms, and one level is served oldest first. Two nodes' goroutine dumps
+each showed 25 to 35 tasks that had not started, while searches got about 0.17 cores.
+
+**Fix.** A lagging tenant's tasks drop by a level after 2, 4, 8 and 15 ms too. The oldest one that has dropped keeps its share. Its long tasks are charged fivefold instead of fourfold: beside the
+smaller backlog of the new limit they finish as searches instead of scans, and the model's accepted rate fell to 79% of its capacity.
+
+**Tests.** `TestBriefSearchOfALaggingTenantOvertakesTheQueuedTasksOfItsScans` failed before. `TestFloodOfBriefSearchesDoesNotStarveAShortOneOfALaggingTenant` fails without that share.
+Real processes ran it only [together with the new limit](../ingestion/overload-backlog-drained-slowly.md).
+
+**Cost.** A lagging tenant's tasks of 2 to 30 ms follow its briefer ones, and its long ones get a fifth less time.
