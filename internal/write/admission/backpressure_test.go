@@ -1,11 +1,14 @@
 package admission
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"ringlog/internal/knownbug"
 )
 
 // clusterModel is a cluster whose one large tenant offers BurstFactor times its baseline until burstEnd. Rates are in multiples of that
@@ -196,4 +199,29 @@ func TestBacklogThatAppearsAfterAPauseOrAnOutageStartsNoLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOverloadWithIdleIntervalsBetweenRoundsIsLimited(t *testing.T) {
+	knownbug.Expect(t, "An overload with idle intervals is not limited", func() (err error) {
+		synctest.Test(t, func(*testing.T) {
+			const cycleSampleCount, idleSampleCount, bytesPerSample = 24, 6, 25 << 20
+			var backpressure Backpressure
+			var size int64
+			for index := range 10 * cycleSampleCount {
+				time.Sleep(UpdateInterval)
+				saturation := 1.0
+				if index%cycleSampleCount < idleSampleCount {
+					saturation = 0.6
+				}
+				size += bytesPerSample
+				backpressure.Update(Load{Saturation: saturation, PeerSaturation: saturation, WriteShare: saturation, CoreCount: 1,
+					ReadBacklogs: func() map[string]int64 { return map[string]int64{"large": size} }})
+				if !backpressure.AdmitPush("large", BurstFactor) {
+					return
+				}
+			}
+			err = fmt.Errorf("the backlog has grown to %d MiB without a refusal", size>>20)
+		})
+		return err
+	})
 }

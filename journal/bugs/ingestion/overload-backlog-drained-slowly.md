@@ -49,6 +49,9 @@ slight overload is limited only from 2 GiB. For the same reason, the expected fa
 
 **Open.**
 
+- **An overload with idle intervals is not limited.** Three nodes of a whole core got about 150 MB/s for 60 s and then 110 MB/s, and refused nothing in three runs. The traced one reached
+  a backlog of 6.5 GiB, since 2 s of spare CPU time between rounds renew the explained size. Probes took under 2 s. The earlier code renewed its threshold in the same way, but was not run.
+  At about 175 MB/s, drafts did limit. `TestOverloadWithIdleIntervalsBetweenRoundsIsLimited` is expected to fail. A rule on the growth of the troughs over a minute was not tried.
 - In `overload-1.5x`, 2 of 169 probes of the burst took 5.8 and 6.4 s, just after it. The nodes stayed at 97% of their CPU time until the end of that run.
 - Both overloads miss the bench's stricter targets. Their goodput fell to 78% and 63% of its peak, and other tenants' pushes took up to 368 ms at p99, and their searches 1.4 s.
 - A failing publisher still lifts a node's limits. Omitting only its partition would make the partition's return look like an overload.
