@@ -135,18 +135,12 @@ func isRsyslog(request *http.Request) bool {
 	return request.UserAgent() == "" && request.Header.Get("Accept") == "*/*" && request.Header.Get("Content-Type") == "application/json; charset=utf-8"
 }
 
-// hasReliableConnection reports whether request comes from a client that gives one time to many lines, and never resends after a complete
-// response. An HTTP proxy may send a resend on the connection where it has received the first response, and so may Telegraf with HTTP/2.
-func hasReliableConnection(request *http.Request, format push.Format) bool {
-	isPresent := func(name string) bool { return request.Header.Get(name) != "" }
-	return (format == push.ElasticsearchBulk || format == push.ElasticsearchDocument) &&
-		(isRsyslog(request) || isTelegraf(request) && request.ProtoMajor == 1) &&
-		!slices.ContainsFunc([]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via"}, isPresent)
-}
-
-// getReliableConnection returns distributor.Request.ReliableConnection.
+// getReliableConnection returns distributor.Request.ReliableConnection. rsyslog never resends after a complete response, and gives one
+// time to all messages of a read. An HTTP proxy may send a resend on the connection where it has received the first response.
 func getReliableConnection(request *http.Request, format push.Format) *distributor.Connection {
-	if !hasReliableConnection(request, format) {
+	isPresent := func(name string) bool { return request.Header.Get(name) != "" }
+	if format != push.ElasticsearchBulk && format != push.ElasticsearchDocument || !isRsyslog(request) ||
+		slices.ContainsFunc([]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via"}, isPresent) {
 		return nil
 	}
 	return httpserver.GetConnectionValue[distributor.Connection](request.Context())

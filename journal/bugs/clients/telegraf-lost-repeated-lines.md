@@ -1,13 +1,13 @@
-# Telegraf lost repeated lines with a coarse clock
+# Telegraf loses repeated lines with a coarse clock (a limit)
 
 **Found by** an independent tester (a model), on clients. With the documented `metric_batch_size = 30` and `precision = "1ms"`, 5,220 to 5,340 of 6,000 equal lines were stored.
+With Telegraf's default clock, all were.
 
 **Cause.** Successive batches were equal, so they had one content hash. Telegraf cannot send a key for each request.
 
-**Fix.** Its direct HTTP/1 connections count as reliable, like those of rsyslog: a request that repeats an acknowledged one is new. A timeout closes such a connection, and
-`"errors":false` prevents other resends after a response. With HTTP/2, the connection outlasts a timeout, so that is excluded. The tester's script then stored all 6,000 lines in three runs.
+**A failed fix.** 8b55a949 took a request that repeats an acknowledged one on the same connection for a new one, as for rsyslog. All 6,000 lines were stored. A second tester (a model) then ran
+Telegraf with its default clock behind HAProxy and nginx, which pool their connections and by default do not name themselves. After five lost responses, 3,150 of 3,000 lines were stored.
+That takes fewer conditions than the loss, so the fix was reverted.
 
-**Cost.** An uncompressed push of Telegraf without IDs is processed by the node that receives it. The limits of rsyslog apply. Another user of version 6 of that library, or a proxy that does not
-name itself, gets a request stored twice if it repeats it on the connection that has acknowledged it. Telegraf was not run with faults.
-
-**Test.** `TestTelegrafHasAReliableConnectionOnlyIfItIsDirectAndHTTP1`, which failed without the fix.
+**Why it stays.** Through such a proxy, an equal next batch and the resend after a lost response are the same bytes on the same connection. A narrower fix, only for coarse timestamps,
+would choose the repetition instead of the loss for those. It was not built. The documents name the limit beside the setting.
