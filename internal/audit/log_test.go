@@ -272,15 +272,34 @@ func TestSaveEndsIfEachPutFailsSlowly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, objects, _ := newTestLog()
 		objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, _ func() error) error {
-			select {
-			case <-time.After(2 * time.Second):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, 2*time.Second)
 			return bucket.ErrRejected
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		written := newBatches([]Entry{{Time: time.Now(), Action: "first"}}, batch{})[0]
 		require.Equal(t, true, errors.Is(written.writeEntries(ctx, objects), bucket.ErrRejected))
+	})
+}
+
+func TestStalledPutAfterSlowRefusalsDoesNotDelayTheSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, objects, _ := newTestLog()
+		refusalEnd := time.Now().Add(9 * firstHedgeDelay)
+		stallEnd := refusalEnd.Add(3 * firstHedgeDelay)
+		objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, apply func() error) error {
+			if time.Now().After(stallEnd) {
+				return apply()
+			}
+			delay := 2 * time.Second
+			if time.Now().After(refusalEnd) {
+				delay = time.Minute
+			}
+			wait.Sleep(ctx, delay)
+			return bucket.ErrRejected
+		})
+		written := newBatches([]Entry{{Time: time.Now(), Action: "first"}}, batch{})[0]
+		require.NoError(t, written.writeEntries(t.Context(), objects))
+		require.Equal(t, true, time.Since(stallEnd) < 10*firstHedgeDelay)
 	})
 }

@@ -59,44 +59,39 @@ func (b *batch) canAddEntry(added Entry) bool {
 // firstHedgeDelay is the time after which writeEntries starts a second attempt. It doubles for each further one, until one fails.
 const firstHedgeDelay = 500 * time.Millisecond
 
+// maxFailedAttempts is the number of failures after which writeEntries starts no attempt. Slow failures could otherwise overlap forever.
+const maxFailedAttempts = 16
+
 // writeEntries returns once an attempt has succeeded or found damage, or all have failed. It cancels none before, since the bucket may
-// only be slow. Further attempts start only beside one from before the first failure, so slow failures cannot prolong it.
+// only be slow.
 func (b *batch) writeEntries(ctx context.Context, store bucket.Bucket) error {
 	type result struct {
-		written        batch
-		err            error
-		followsFailure bool
+		written batch
+		err     error
 	}
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result)
 	startAttempt := time.After(0)
-	// initialCount counts the running attempts that have started before the first failure.
-	runningCount, initialCount, hasFailed := 0, 0, false
-	for delay := firstHedgeDelay; ; {
+	for delay, runningCount, failureCount := firstHedgeDelay, 0, 0; ; {
 		select {
 		case <-startAttempt:
 			startAttempt, delay, runningCount = time.After(delay), 2*delay, runningCount+1
-			if !hasFailed {
-				initialCount++
-			}
-			go func(written batch, followsFailure bool) {
+			go func(written batch) {
 				err := written.runWriteAttempt(attemptContext, store)
 				select {
-				case results <- result{written, err, followsFailure}:
+				case results <- result{written, err}:
 				case <-attemptContext.Done():
 				}
-			}(*b, hasFailed)
+			}(*b)
 		case ended := <-results:
 			if runningCount--; ended.err == nil || document.IsDamage(ended.err) || runningCount == 0 {
 				*b = ended.written
 				return ended.err
 			}
-			if !ended.followsFailure {
-				initialCount--
-			}
-			if startAttempt, hasFailed = nil, true; initialCount > 0 {
-				startAttempt, delay = time.After(firstHedgeDelay), 2*firstHedgeDelay
+			startAttempt, delay = time.After(firstHedgeDelay), 2*firstHedgeDelay
+			if failureCount++; failureCount >= maxFailedAttempts {
+				startAttempt = nil
 			}
 		case <-ctx.Done():
 			return ctx.Err()

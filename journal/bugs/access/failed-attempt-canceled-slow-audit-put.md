@@ -11,6 +11,6 @@
 A failure now resets that delay, which costs up to two attempts a second during the refusals.
 
 A third tester (a model) found a regression of that: if each attempt failed after a second or more, another was always running, and `admin token create` never returned.
-Further attempts now start only beside one from before the first failure.
+No attempt now starts after 16 failures. A first fix started none once those from before the first failure had ended, and a fourth tester (a model) showed that a later stalled PUT then blocked the save for 15 s.
 
-**Tests.** `TestFailedAttemptDoesNotCancelASlowPut`, `TestSaveBesideAStalledPutFollowsTheEndOfRefusals`, and `TestSaveEndsIfEachPutFailsSlowly`, which failed without its fix.
+**Tests.** `TestFailedAttemptDoesNotCancelASlowPut`, `TestSaveBesideAStalledPutFollowsTheEndOfRefusals`, and `TestSaveEndsIfEachPutFailsSlowly` and `TestStalledPutAfterSlowRefusalsDoesNotDelayTheSave`, which failed without their fixes.
