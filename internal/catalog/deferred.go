@@ -244,7 +244,7 @@ func (m *Manifest) CoverDeferrals(ctx context.Context, commitSections func([]Lev
 			return err
 		}
 	}
-	stored, err := m.store.ListDeferred(ctx, m.tenant)
+	stored, err := m.store.ListDeferred(bucket.WithRepeatedReads(ctx), m.tenant)
 	if err != nil {
 		return err
 	}
