@@ -132,6 +132,19 @@ func TestDeletionSourceDoesNotReviveARequestWithoutARecordOfItsCancellation(t *t
 	require.Equal(t, laterID, restored.GetLifecycle("other").DeleteRequests[0].ID)
 }
 
+func TestOriginalClusterSuppliesARequestThatItHasCommittedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster, backups, ctx, created := startCluster(t), startBucket(t), t.Context(), time.Now().Add(-time.Minute)
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	store := require.Value(tenant.NewStore(tenant.Config{Bucket: cluster}))
+	id := require.Value(store.AddDeleteRequest(ctx, "acme", model.Deletion{Query: `{app="a"}`, TimeRange: model.TimeRange{Max: 1}}, created))
+	target := backups.openPath("logs/restored")
+	requireErrorIs(t, backups.restoreBackup(target, RestoreOptions{DeletionSource: cluster}), nil)
+	restored := tenant.NewRegistry(target)
+	requireErrorIs(t, restored.Refresh(ctx), nil)
+	require.Equal(t, id, restored.GetLifecycle("acme").DeleteRequests[0].ID)
+}
+
 func TestFormerBucketOfAMoveIsNoDeletionSource(t *testing.T) {
 	t.Parallel()
 	cluster, backups, ctx := startCluster(t), startBucket(t), t.Context()

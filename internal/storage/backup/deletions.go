@@ -59,9 +59,10 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 	clusterID, deletions := restored.inventory.ClusterID, &laterDeletions{}
 	// The RestoreSource of a move and of a restore names the previous cluster.
 	isDescendant = isDescendant || strings.Contains(cluster.RestoreSource, " of cluster "+clusterID+" ")
-	backupTime := restored.inventory.StartTime
+	// The backup's own cluster is no earlier branch, and may have committed a request long after its creation.
+	var backupTime time.Time
 	if cluster.ID != clusterID {
-		backupTime = backupTime.Add(time.Second) // StartTime is rounded down, and such a source may be an earlier branch.
+		backupTime = restored.inventory.StartTime.Add(time.Second) // StartTime is rounded down.
 	}
 	if deletions.settings, err = tenant.NewLaterSettings(earlier, later, backupTime, cluster.ID == clusterID, isDescendant); err != nil {
 		return nil, err

@@ -11,7 +11,10 @@ group, or if an earlier release has canceled the request.
 After a cancellation by `b4d8a7ee`, 5 of 10 lines were therefore still erased. The restore now also refuses a source with a request that was created before the backup's
 start, if the backup lacks it and does not record that it has expired. With `--force`, it omits the request and suspends the tenant.
 
-**Cost.** A request that another branch has received before the backup needs `--force`, and must be repeated. The check compares the clock of a node with that of the backup
+A third tester (a model) showed a regression of that: a request that waited for a slow PUT throughout a backup made the restore refuse the original cluster. That cluster is no earlier branch, so it is
+now exempt (`TestOriginalClusterSuppliesARequestThatItHasCommittedAfterTheBackup`, which failed without the fix).
+
+**Cost.** A request that another branch has received before the backup, or a moved cluster within the second of its start, needs `--force`, and must be repeated. The check compares the clock of a node with that of the backup
 command. If the latter is behind by more than the request's age, only the record prevents the revival.
 
 **Tests.** `TestLaterSettingsMustLackARequestThatTheBackupHasCanceled`, `TestDeletionSourceDoesNotReviveARequestWithoutARecordOfItsCancellation`.
