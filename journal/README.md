@@ -290,7 +290,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A second export truncated the file that the first had finished](bugs/clients/second-export-truncated-a-finished-file.md)
 - [A signal dropped the last lines of a pipe](bugs/clients/signal-dropped-the-end-of-a-pipe.md)
 - [`--step` refused days](bugs/clients/step-flag-refused-days.md)
-- [Telegraf lost repeated lines with a coarse clock](bugs/clients/telegraf-lost-repeated-lines.md)
+- [Telegraf loses repeated lines with a coarse clock (a limit)](bugs/clients/telegraf-lost-repeated-lines.md)
 - [One rejected line stopped Telegraf for good](bugs/clients/telegraf-stopped-at-rejected-item.md)
 - [An import without the scope read can repeat or reorder lines (open)](bugs/clients/write-only-import-repeats-or-reorders-lines.md)
 
