@@ -287,11 +287,11 @@ func TestStalledPutAfterSlowRefusalsDoesNotDelayTheSave(t *testing.T) {
 		_, objects, _ := newTestLog()
 		refusalEnd := time.Now().Add(9 * firstHedgeDelay)
 		stallEnd := refusalEnd.Add(3 * firstHedgeDelay)
-		objects.SetHook(func(ctx context.Context, _ bucket.Operation, _ string, apply func() error) error {
-			if time.Now().After(stallEnd) {
+		objects.SetHook(func(ctx context.Context, operation bucket.Operation, _ string, apply func() error) error {
+			if operation != bucket.OperationPutIf || time.Now().After(stallEnd) {
 				return apply()
 			}
-			delay := 2 * time.Second
+			delay := firstHedgeDelay
 			if time.Now().After(refusalEnd) {
 				delay = time.Minute
 			}
