@@ -18,7 +18,11 @@ func (v verifiedReads) List(ctx context.Context, prefix string, visit func(Objec
 			if responses[info.Key] == nil {
 				responses[info.Key] = new([2]ObjectInfo)
 			}
-			responses[info.Key][index] = info
+			if versions := responses[info.Key]; versions[index].Key == "" {
+				versions[index] = info
+			} else {
+				versions[0] = ObjectInfo{} // A corrupt key has become this one, so neither size can be trusted.
+			}
 			return nil
 		}); err != nil {
 			return err
@@ -28,7 +32,7 @@ func (v verifiedReads) List(ctx context.Context, prefix string, visit func(Objec
 		first, info, isListed := responses[key][0], responses[key][1], true
 		var err error
 		// Another size with another time is a new version of the object.
-		if first.Key != info.Key || first.Size != info.Size && first.Modified.Equal(info.Modified) {
+		if first.Key == "" || info.Key == "" || first.Size != info.Size && first.Modified.Equal(info.Modified) {
 			info, isListed, err = FindObject(ctx, v.Bucket, key)
 		}
 		if err == nil && isListed {

@@ -26,12 +26,12 @@ func TestRepeatedListingHidesOneFaultyResponse(t *testing.T) {
 	}
 	for name, injectFault := range map[string]func(*bucket.ObjectInfo){
 		"unknown key":    func(info *bucket.ObjectInfo) { info.Key = "a/9" },
-		"key of another": func(info *bucket.ObjectInfo) { info.Key = "a/3" },
+		"key of another": func(info *bucket.ObjectInfo) { *info = bucket.ObjectInfo{Key: "a/1", Size: 9} },
 		"size":           func(info *bucket.ObjectInfo) { info.Size++ },
 	} {
 		for faultyIndex := range int64(2) {
 			t.Run(fmt.Sprint(name, " ", faultyIndex), func(t *testing.T) {
-				faulty := &buckettest.FaultyListings{Bucket: memory, Prefix: "a/", FaultyIndex: faultyIndex, InjectFault: injectFault}
+				faulty := &buckettest.FaultyListings{Bucket: memory, Prefix: "a/", FaultyIndex: faultyIndex, ObjectIndex: 1, InjectFault: injectFault}
 				require.Equal(t, []string{"a/1:4", "a/3:4"}, listVerifiedSizes(t, faulty))
 			})
 		}

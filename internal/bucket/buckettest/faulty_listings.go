@@ -13,7 +13,8 @@ type FaultyListings struct {
 	Prefix string
 	// FaultyIndex selects the faulty one among the listings of Prefix, from 0.
 	FaultyIndex int64
-	// InjectFault modifies the first object of that listing.
+	// InjectFault modifies the object at ObjectIndex in that listing.
+	ObjectIndex  int
 	InjectFault  func(*bucket.ObjectInfo)
 	listingCount atomic.Int64
 }
@@ -21,9 +22,9 @@ type FaultyListings struct {
 // List implements bucket.Bucket.
 func (f *FaultyListings) List(ctx context.Context, prefix string, visit func(bucket.ObjectInfo) error) error {
 	isFaulty := prefix == f.Prefix && f.listingCount.Add(1)-1 == f.FaultyIndex
+	index := -1
 	return f.Bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
-		if isFaulty {
-			isFaulty = false
+		if index++; isFaulty && index == f.ObjectIndex {
 			f.InjectFault(&info)
 		}
 		return visit(info)

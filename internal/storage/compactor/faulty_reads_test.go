@@ -68,6 +68,25 @@ func TestCorruptListingOmitsNoObjectFromARebuildOrARecovery(t *testing.T) {
 	})
 }
 
+func TestCorruptListingKeepsTheSourceOfACorruptDeferredSection(t *testing.T) {
+	for faultyIndex := range int64(3) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			restoreRoot := f.corruptDocument("manifests/")
+			requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+			restoreRoot()
+			f.corruptObject(f.listKeys("level0/deferred/")[0], 10)
+			faulty := &buckettest.FaultyListings{
+				Bucket: f.bucket, Prefix: "level0/deferred/" + damagedTenant + "/", FaultyIndex: faultyIndex,
+				InjectFault: func(info *bucket.ObjectInfo) { info.Key += "?" },
+			}
+			store := catalog.NewStore(catalog.Config{Bucket: bucket.VerifyReads(faulty)})
+			requireNoError(t, f.newCompactorWithConfig(Config{Store: store}).DeletePublishedLevel0(t.Context(), 0))
+			requireNoError(t, f.newCompactor().PublishDeferred(t.Context()))
+			f.requireEntries(1)
+		})
+	}
+}
+
 func TestCorruptMarkerKeepsTheSourceOfAMissingDeferredSection(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		restoreRoot := f.corruptDocument("manifests/")

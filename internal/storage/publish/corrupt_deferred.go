@@ -40,7 +40,8 @@ func (p *Publisher) listDamagedDeferred(ctx context.Context, tenant string, cand
 	if len(candidates) == 0 {
 		return damaged, nil
 	}
-	stored, err := p.store.ListDeferred(ctx, tenant)
+	// A section that the listing lacks counts as intact, and its source is then deleted.
+	stored, err := p.store.ListDeferred(bucket.WithRepeatedReads(ctx), tenant)
 	if err != nil {
 		return nil, err
 	}

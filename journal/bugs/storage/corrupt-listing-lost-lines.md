@@ -12,7 +12,8 @@ the backups, and the audit and usage objects.
 **Later.** A tester (a model) of that fix found two more. `backup prune` compared objects by their listed size too, so one corrupt size made it delete an object of a kept backup;
 `b4d8a7ee` refused instead. It now compares keys (`TestPruneKeepsANeededObjectWhoseListedSizeIsCorrupt`). A backup or a move omitted the arrival time of a keyed push, whose resend was then
 stored twice. Those are now listed twice (`TestCorruptListingOmitsNoNameFromAPack`). Another tester (a model) made a rebuild cover a deferred section that its listing had changed, so that
-queries omitted it for 10 to 20 s. That listing is repeated too (`TestCorruptListingHidesNoDeferredSectionFromItsCover`). The three tests failed without their fix.
+queries omitted it for 10 to 20 s. That listing is repeated too (`TestCorruptListingHidesNoDeferredSectionFromItsCover`). With a corrupt copy of an intact object as the deferred section, one such listing let the intact object be deleted
+(`TestCorruptListingKeepsTheSourceOfACorruptDeferredSection`). A key that became another stored key gave that one a wrong size, so a repeated key is looked up too. Each test failed without its fix.
 
 **Not covered.** A fault that repeats exactly. The listings by which garbage collection, the erasure of a tenant's unlisted objects and the evaluators find their keys:
 an omission there lasts until the next listing.
