@@ -413,6 +413,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An OTLP resource with many attributes lost its stream labels](bugs/ingestion/otlp-labels-after-many-attributes.md)
 - [An OTLP export with one resource for each record got 413](bugs/ingestion/otlp-resource-for-each-record-got-413.md)
 - [An overloaded cluster accepted more than it could publish](bugs/ingestion/overload-accepted-more-than-it-published.md)
+- [The backlog of an overload drained slowly](bugs/ingestion/overload-backlog-drained-slowly.md)
 - [The re-execution for timer slack changed more than the slack](bugs/ingestion/re-execution.md)
 - [One rejected push made a node refuse other tenants' bursts](bugs/ingestion/rejected-push-closed-the-burst-window.md)
 - [A rejected event merged the events of different pushes](bugs/ingestion/rejected-time-made-a-clock-fine.md)
@@ -836,6 +837,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Load more repeated lines if a template called `now`](bugs/web/load-more-repeated-lines-with-now.md)
 - [Context did not find one of two long lines with one timestamp](bugs/web/long-ties-had-one-id.md)
 - [The order of tied streams depended on the page size](bugs/web/order-of-ties-depended-on-pages.md)
+- [The page did not start behind a balancer during an upgrade (open)](bugs/web/page-mixed-modules-of-two-releases.md)
 - [A row had no parsed fields beyond 100 ties](bugs/web/parsed-fields-missing-beyond-100-ties.md)
 - [Pasted text with braces was taken for LogQL](bugs/web/pasted-braces-were-taken-for-logql.md)
 - [Partial answers, Forward and impossible dates](bugs/web/smaller-faults-of-the-page.md)
