@@ -253,6 +253,52 @@ func TestImportFailsBeforeItReordersOrRepeatsLines(t *testing.T) {
 	requireRefusal("once-explicit", "twice-detected", "fewer equal lines")
 }
 
+func TestImportOfAGrownTieWithLevelsStoresEachLineOnceOrNothing(t *testing.T) {
+	t.Parallel()
+	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	// A row is a line and its explicit level. The identity rules imply the level error for ambiguousLine, and the server detects info.
+	type rows = [][2]string
+	const ambiguousLine = "10:00:00 uvicorn.error INFO connection opened"
+	retry, detected, implied := rows{{"retry", "warn"}}, rows{{ambiguousLine, ""}}, rows{{ambiguousLine, "error"}}
+	alternating := slices.Repeat(rows{{"declined", "error"}, {"paid", ""}}, 150)
+	for name, c := range map[string]struct {
+		earlier, later        rows
+		filter, expectedError string
+	}{
+		"becomes-large": {earlier: retry, later: slices.Concat(alternating, retry), expectedError: "fewer equal lines"},
+		"stays-large":   {earlier: slices.Concat(retry, alternating), later: retry},
+		"implied":       {earlier: detected, later: implied},
+		"only-implied":  {earlier: detected, later: implied, filter: ` | detected_level="error"`, expectedError: "differs only in its level"},
+	} {
+		source, target := "source-"+name, "target-"+name
+		pushRows := func(pushed rows) {
+			var batch client.Batch
+			batch.StartStream([]byte(`{app="a"}`))
+			for _, row := range pushed {
+				batch.AddEntry(baseTime.UnixNano()+1, []byte(row[0]), model.Label{Name: model.DetectedLevelLabel, Value: row[1]})
+			}
+			requireNoError(t, f.newClient(source).Push(t.Context(), batch.Encode(), fmt.Sprint(rand.Uint64())))
+		}
+		pushRows(c.earlier)
+		f.requireImport(target, f.exportAll(source))
+		expected := f.listRows(source)
+		pushRows(c.later)
+		if c.expectedError == "" {
+			expected = f.listRows(source)
+		}
+		// The second import finds the result of the first.
+		for range 2 {
+			_, err := f.importRows(target, f.exportRange(source, `{app="a"}`+c.filter, 0, importedDuration))
+			if (err == nil) != (c.expectedError == "") || err != nil && !strings.Contains(err.Error(), c.expectedError) {
+				t.Errorf("%s: the import has the error %v; expected %q", name, err, c.expectedError)
+			}
+			if actual := f.listRows(target); !slices.Equal(expected, actual) {
+				t.Errorf("%s: the target has %d rows; expected %d in the order of the source", name, len(actual), len(expected))
+			}
+		}
+	}
+}
+
 // startWriteOnlyGateway returns a fixture whose queries get 403.
 func (f importFixture) startWriteOnlyGateway() importFixture {
 	nodeURL, err := url.Parse(f.url)

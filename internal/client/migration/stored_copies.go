@@ -125,6 +125,7 @@ func (f *copyFinder) readCopies(ctx context.Context, entries []importedEntry) (m
 var (
 	errReorderedTie = errors.New("the others would be stored after those, which is not the order of the input")
 	errRepeatedTie  = errors.New("would store those again, since it has fewer equal lines than the input")
+	errMergedTie    = errors.New("would drop another as a resend of one that differs only in its level")
 )
 
 // matchTie sets storedIdentity in rows, which have one tieKey. It returns an error if their push cannot reproduce the input.
@@ -173,6 +174,11 @@ func (f *copyFinder) matchTie(rows []importedEntry, stored []*storedCopy, source
 		}
 	}
 
+	keylessCount := 0
+	for keylessCount < len(rows) && rows[keylessCount].getPartKey(source) == "" {
+		keylessCount++
+	}
+	defaultRows, matches := slices.Clone(rows[:keylessCount]), make([]*storedCopy, len(rows))
 	followsNewRow := false
 	for rowIndex := range rows {
 		row := &rows[rowIndex]
@@ -184,31 +190,75 @@ func (f *copyFinder) matchTie(rows []importedEntry, stored []*storedCopy, source
 		} else if followsNewRow {
 			err = errReorderedTie
 		}
-		switch {
-		case len(equal.copies) >= equal.rowCount:
-			row.setStoredCopy(equal.copies[index])
-		case index < len(equal.copies) && !equal.copies[index].hasDefaultIdentity(row, source, index):
+		if index >= len(equal.copies) {
+			continue
+		}
+		matches[rowIndex] = equal.copies[index]
+		if len(equal.copies) >= equal.rowCount {
+			row.setStoredCopy(matches[rowIndex])
+		} else if rowIndex >= keylessCount && matches[rowIndex].pushedOrigin != push.HashIdempotencyKey(row.getPartKey(source)) {
 			err = errRepeatedTie
 		}
+	}
+	// An identity without a key depends on the other rows of the push, so one push of all rows may be correct if that of the added ones is not.
+	if identityErr := checkDefaultIdentities(rows[:keylessCount], matches, stored); identityErr != nil {
+		if checkDefaultIdentities(defaultRows, matches, stored) != nil {
+			return identityErr
+		}
+		copy(rows, defaultRows)
 	}
 	return err
 }
 
-// hasDefaultIdentity reports whether a push of row without a stored identity is a resend of c. occurrence counts the preceding equal rows.
-func (c *storedCopy) hasDefaultIdentity(row *importedEntry, source string, occurrence int) bool {
-	if key := row.getPartKey(source); key != "" {
-		return c.pushedOrigin == push.HashIdempotencyKey(key)
-	} else if c.pushedOrigin > uint64(model.LevelCount) || c.identity.Occurrence != uint32(occurrence) {
-		return false
-	} else if c.pushedOrigin == 0 {
-		return true
+// checkDefaultIdentities decodes the push of those of rows that have no storedIdentity. rows have one tieKey and no idempotency key.
+// Each must get the identity of its element of matches or, if that is nil, one that no equal element of stored has.
+func checkDefaultIdentities(rows []importedEntry, matches, stored []*storedCopy) error {
+	// An identity has a level only as a part of model.StoredIdentity.
+	getKey := func(key contentKey) contentKey { return contentKey{key.hash, key.pairsHash, noLevel} }
+	type entryIdentity struct {
+		contentKey
+		model.StoredIdentity
 	}
-	// The origin has the level only if the decoder does not detect it.
-	body := new(pushEncoder).encodeBody([]importedEntry{*row})
-	request := push.Request{Format: push.LokiImport, Encoding: push.Snappy, Body: body, Arrival: row.timestamp / int64(time.Microsecond)}
-	limits := push.Limits{MaxLineBytes: push.MaxBodyBytes, MaxMetadataBytes: push.MaxBodyBytes, MaxMetadataPairs: len(row.metadata)}
+	getIdentity := func(found *storedCopy) entryIdentity {
+		return entryIdentity{getKey(found.contentKey), model.StoredIdentity{Origin: found.pushedOrigin, Occurrence: found.identity.Occurrence}}
+	}
+	var added []importedEntry
+	var addedMatches []*storedCopy
+	limits := push.Limits{MaxLineBytes: push.MaxBodyBytes, MaxMetadataBytes: push.MaxBodyBytes}
+	for index, row := range rows {
+		if row.storedIdentity == nil {
+			added, addedMatches = append(added, row), append(addedMatches, matches[index])
+			limits.MaxMetadataPairs = max(limits.MaxMetadataPairs, len(row.metadata))
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	hasContent, hasIdentity := map[contentKey]bool{}, map[entryIdentity]bool{}
+	for _, found := range stored {
+		hasContent[getKey(found.contentKey)], hasIdentity[getIdentity(found)] = true, true
+	}
+	if !slices.ContainsFunc(added, func(row importedEntry) bool { return hasContent[getKey(row.getContentKey())] }) {
+		return nil
+	}
+	body := new(pushEncoder).encodeBody(added)
+	request := push.Request{Format: push.LokiImport, Encoding: push.Snappy, Body: body, Arrival: added[0].timestamp / int64(time.Microsecond)}
 	batch, err := new(push.Decoder).Decode(&request, limits, push.MaxBodyBytes)
-	return err == nil && batch.EntryCount == 1 && batch.Runs[0].Entries[0].Origin == c.pushedOrigin
+	if err != nil {
+		return fmt.Errorf("the others are invalid: %w", err)
+	}
+	// The runs lack the rejected rows, which the server does not store either.
+	for _, run := range batch.Runs {
+		for _, entry := range run.Entries {
+			identity := entryIdentity{getKey(added[entry.Position].getContentKey()), model.StoredIdentity{Origin: entry.Origin, Occurrence: entry.Occurrence}}
+			if found := addedMatches[entry.Position]; found != nil && getIdentity(found) != identity {
+				return errRepeatedTie
+			} else if found == nil && hasIdentity[identity] {
+				return errMergedTie
+			}
+		}
+	}
+	return nil
 }
 
 func (f *copyFinder) getSourceOrigins(source string) map[uint64]bool {
