@@ -80,9 +80,11 @@ func (f *Follower) visitPage(ctx context.Context, page *logs.ArrivalPage, source
 		part.passedDigest += entry.Identity
 		part.passedRange = part.passedRange.Union(newPointRange(entry.Timestamp))
 	}
-	for _, part := range parts {
-		filter.pushes.addPush(part.loggedPush)
+	pushes := make([]loggedPush, len(parts))
+	for index, part := range parts {
+		pushes[index] = part.loggedPush
 	}
+	filter.pushes.addPushes(pushes...)
 	return visit(batch)
 }
 
@@ -142,7 +144,7 @@ func (d *duplicateFilter) newPart(arrival int64, source *plan.Source, readID uin
 
 // decideFromMemory sets the status of entries, and returns those that stay undecided.
 func (d *duplicateFilter) decideFromMemory(entries []*pageEntry, completeArrival int64) (undecided []*pageEntry) {
-	isResent := map[*pushPart]bool{}
+	isDigestPassed := map[uint64]bool{}
 	for _, entry := range entries {
 		entry.status = entryIsRepeated
 		if slices.ContainsFunc(entry.parts, func(part *pushPart) bool { return part.isRead }) {
@@ -153,25 +155,25 @@ func (d *duplicateFilter) decideFromMemory(entries []*pageEntry, completeArrival
 			continue
 		}
 		part := entry.parts[0]
-		if _, isKnown := isResent[part]; !isKnown {
-			isResent[part] = d.pushes.hasPassed(part.digest)
-		}
 		// An attempt before completeArrival is either read, or was never acknowledged.
-		if isResent[part] || part.arrival < completeArrival || containsIdentity(d.lastPassedPush, entry.Identity) {
+		if part.arrival < completeArrival || containsIdentity(d.lastPassedPush, entry.Identity) {
 			entry.status = entryIsRepeated
 		} else {
-			undecided = append(undecided, entry)
+			undecided, isDigestPassed[part.digest] = append(undecided, entry), false
 		}
 	}
 	if len(undecided) == 0 {
 		return nil
 	}
+	d.pushes.markPassedDigests(isDigestPassed)
 	evictedRanges := d.pushes.listPassedRanges(d.history.evictedCount)
 	return slices.DeleteFunc(undecided, func(entry *pageEntry) bool {
 		index := sort.Search(len(evictedRanges), func(index int) bool { return evictedRanges[index].Max >= entry.Timestamp })
-		if index == len(evictedRanges) || !evictedRanges[index].Contains(entry.Timestamp) {
+		if isDigestPassed[entry.parts[0].digest] {
+			entry.status = entryIsRepeated
+		} else if index == len(evictedRanges) || !evictedRanges[index].Contains(entry.Timestamp) {
 			entry.status = entryIsNew
 		}
-		return entry.status == entryIsNew
+		return entry.status != entryIsUndecided
 	})
 }

@@ -65,25 +65,53 @@ func getPushGroup(partition model.PartitionID, arrival int64) pushGroup {
 
 // findLocked returns the pushes with an arrival in arrivals, and the index after them.
 func (l *pushLog) findLocked(arrivals model.TimeRange) (found []loggedPush, end int) {
-	start := sort.Search(len(l.pushes), func(index int) bool { return l.pushes[index].arrival >= arrivals.Min })
-	end = sort.Search(len(l.pushes), func(index int) bool { return l.pushes[index].arrival > arrivals.Max })
-	return l.pushes[start:end], end
+	return findPushes(l.pushes, arrivals)
+}
+
+func findPushes(sorted []loggedPush, arrivals model.TimeRange) (found []loggedPush, end int) {
+	start := sort.Search(len(sorted), func(index int) bool { return sorted[index].arrival >= arrivals.Min })
+	end = sort.Search(len(sorted), func(index int) bool { return sorted[index].arrival > arrivals.Max })
+	return sorted[start:end], end
 }
 
 func newPointRange(value int64) model.TimeRange { return model.TimeRange{Min: value, Max: value} }
 
-func (l *pushLog) addPush(added loggedPush) {
+// addPushes has the result of one call for each of pushes. It moves the log once for each sorted sequence of them, since a replay
+// inserts its pushes before most of the log.
+func (l *pushLog) addPushes(pushes ...loggedPush) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	found, end := l.findLocked(newPointRange(added.arrival))
-	if added.passedRange.IsEmpty() && slices.ContainsFunc(found, func(logged loggedPush) bool {
-		return logged.digest == added.digest && logged.partition == added.partition
-	}) {
-		return
+	var pending []loggedPush
+	for index, added := range pushes {
+		hasEqual := func(sorted []loggedPush) bool {
+			found, _ := findPushes(sorted, newPointRange(added.arrival))
+			return slices.ContainsFunc(found, func(logged loggedPush) bool {
+				return logged.digest == added.digest && logged.partition == added.partition
+			})
+		}
+		if !added.passedRange.IsEmpty() || !hasEqual(l.pushes) && !hasEqual(pending) {
+			pending = append(pending, added)
+		}
+		isFull := len(l.pushes)+len(pending) >= l.maxCount
+		if isFull || index+1 == len(pushes) || pushes[index+1].arrival < added.arrival {
+			l.pushes, pending = mergePushes(l.pushes, pending), pending[:0]
+		}
+		if isFull {
+			l.evictLocked(l.pushes[l.maxCount/8].arrival)
+		}
 	}
-	if l.pushes = slices.Insert(l.pushes, end, added); len(l.pushes) >= l.maxCount {
-		l.evictLocked(l.pushes[l.maxCount/8].arrival)
+}
+
+// mergePushes inserts each of added, which is sorted too, after the elements of sorted that have its arrival.
+func mergePushes(sorted, added []loggedPush) []loggedPush {
+	merged := append(sorted, added...)
+	unmoved := merged[:len(sorted)]
+	for index, push := range slices.Backward(added) {
+		_, end := findPushes(unmoved, newPointRange(push.arrival))
+		copy(merged[end+index+1:], unmoved[end:])
+		merged[end+index], unmoved = push, unmoved[:end]
 	}
+	return merged
 }
 
 func (l *pushLog) evictLocked(lastArrival int64) {
@@ -157,11 +185,15 @@ func hasDigest(found []loggedPush, partition model.PartitionID, digest uint64) b
 	return partitionDigest == digest || passedDigest == digest
 }
 
-// hasPassed reports whether one read of any arrival has passed on exactly the entries of digest.
-func (l *pushLog) hasPassed(digest uint64) bool {
+// markPassedDigests sets each existing key of isPassed to true if one read of any arrival has passed on exactly the entries of that digest.
+func (l *pushLog) markPassedDigests(isPassed map[uint64]bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.ContainsFunc(l.pushes, func(logged loggedPush) bool { return logged.passedDigest == digest })
+	for _, logged := range l.pushes {
+		if _, isRequested := isPassed[logged.passedDigest]; isRequested {
+			isPassed[logged.passedDigest] = true
+		}
+	}
 }
 
 // listPushes returns the elements with an arrival in arrivals that have passed on an entry.
