@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -29,9 +30,20 @@ type repeatDetector struct {
 	entryHashes []uint64
 }
 
+// actionPrefixPattern matches each line whose "_id" can be the ID of an entry, and few documents.
+var actionPrefixPattern = regexp.MustCompile(`^\s*\{\s*"(index|create)"\s*:\s*\{`)
+
 // lacksEntryIDs reports whether no entry of request, which has an Elasticsearch format, can have an ID.
 func lacksEntryIDs(request *push.Request) bool {
-	return request.Encoding == push.Identity && !bytes.Contains(request.Body, []byte(`"_id"`))
+	if request.Encoding != push.Identity {
+		return false
+	}
+	for line := range bytes.Lines(request.Body) {
+		if bytes.Contains(line, []byte(`"_id"`)) && actionPrefixPattern.Match(line) {
+			return false
+		}
+	}
+	return true
 }
 
 // separateRepeatedEntries gives the hash of body as the origin to each entry of runs that would otherwise count as a resend of an

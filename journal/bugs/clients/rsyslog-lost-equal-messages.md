@@ -24,6 +24,10 @@ resends in another batch. A direct connection now remembers a hash of its last 2
 as the origin. The other entries keep theirs. If that request is resent on a new connection, the entry counts as a resend of the earlier message, so the count stays right if the first attempt was stored.
 
 It costs 2 KiB more for each connection. The receiving node no longer forwards a request of rsyslog without IDs, since it needs the decoded entries. Equal messages are still merged
-if 256 other such entries lie between them, or if the request is compressed or has an `_id` anywhere.
+if 256 other such entries lie between them, or if the request is compressed or has an action with an `_id`.
+
+**Its review.** Another tester (a model) showed that a field `_id` in any document turned the second fix off. Only action lines count now (`TestOnlyAnActionLineGivesAnEntryAnID`).
+The tester also showed that a request of over 256 messages leaves those with the newest timestamps in memory, not its last ones. That is unchanged, since the decoded runs do not have
+the order of the request, and the manual now says so. It needs a batch above rsyslog's default size.
 
 **Tests.** `TestEqualRequestsOfRsyslogAreNewEventsOnlyAfterTheirAcknowledgement`, `TestEqualMessagesInDifferentRequestsOfRsyslogAreBothStored`, and `TestRsyslogDeliversABurstOfEqualMessages` with the real program.
