@@ -45,6 +45,22 @@ func TestIdentityOfAnEntryInALargeImportedTieIsIndependentOfTheFilter(t *testing
 	})
 }
 
+func TestImportedEntriesWithTheDetectedAndTheImpliedLevelHaveDifferentIdentities(t *testing.T) {
+	decodeWithLevel := func(level string) model.Entry {
+		entry := inputEntry{testTime + 1, "10:00:00 uvicorn.error INFO connection opened", pairs{model.DetectedLevelLabel: level}}
+		batch, err := decodeBatch(new(Decoder), newImportRequest(entry))
+		checkEqual(t, nil, err)
+		return batch.Runs[0].Entries[0]
+	}
+	detected, implied := decodeWithLevel("info"), decodeWithLevel("error")
+	knownbug.Expect(t, "An import without the scope read can lose a line that differs only in its level", func() error {
+		if detected.HasSameIdentity(&implied) {
+			return fmt.Errorf("%+v is a resend of %+v", implied, detected)
+		}
+		return nil
+	})
+}
+
 func TestImportedTieKeepsItsOrderAndEqualEntriesWithAnyLevelsAndExemption(t *testing.T) {
 	for _, entryCount := range []int{2, 5, maxTieOriginChanges + 1, maxTieOriginChanges + 2, 4 * maxTieOriginChanges} {
 		var entries []inputEntry

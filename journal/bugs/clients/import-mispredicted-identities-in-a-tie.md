@@ -18,4 +18,4 @@ If not, it tries one push of all rows by the same test, which stores the second 
 **Left.** Without the scope `read`, the client sees no copy. A filtered export then repeats the lines with an explicit level of a tie with over 256 changes, which it did not before that fix,
 and the third input loses its line if it lacks the stored one. That fix stays, since the same imports repeated such a line in a tie of any size before it.
 
-**Test.** `TestImportOfAGrownTieWithLevelsStoresEachLineOnceOrNothing`.
+**Tests.** `TestImportOfAGrownTieWithLevelsStoresEachLineOnceOrNothing`. `TestImportedEntriesWithTheDetectedAndTheImpliedLevelHaveDifferentIdentities` is expected to fail.

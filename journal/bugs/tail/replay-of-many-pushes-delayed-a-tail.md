@@ -7,7 +7,7 @@
 
 **Cause.** The log of pushes has an element for each arrival, and that fix gave such a tie 250 arrivals. For each one, the replay scanned the whole log for its digest, and moved up to 4 MiB to insert it.
 
-**Fix.** A page scans the log once, and merges its pushes into it at once. Every decision is the same as before. In the tester's script, the lines after the import now come within its first check, at 5 s.
+**Fix.** A page scans the log once, and merges its pushes into it at once. Every decision is the same as before. In the tester's script, the lines now come within its first check, at 5 to 6 s, in both cases.
 
 **Test.** `TestPushLogAddsAPageLikeEachOfItsPushes` compares the merge with single insertions. No test measures the delay.
 
