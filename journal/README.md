@@ -270,6 +270,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A filtered import after an expiry repeated lines of a large tie](bugs/clients/filtered-import-after-an-expiry-repeats-a-large-tie.md)
 - [Imports repeated, reordered or omitted lines that the tenant had](bugs/clients/import-identities-depended-on-the-filter.md)
 - [The first identities of imports lost and repeated lines](bugs/clients/import-identity-regressions.md)
+- [An import repeated, refused or lost a line of a tie that the tenant had in part](bugs/clients/import-mispredicted-identities-in-a-tie.md)
 - [An import and an agent both stored a line with an explicit level](bugs/clients/import-repeated-agent-lines-with-a-level.md)
 - [An import repeated lines](bugs/clients/import-repeated-lines.md)
 - [An import of a backward query reversed the lines of each timestamp](bugs/clients/import-reversed-equal-timestamps.md)
@@ -758,6 +759,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A tail with a level filter omitted a resend](bugs/tail/level-filter-omits-a-resend.md)
 - [A lone tail dropped very wide entries after a pause](bugs/tail/lone-tail-dropped-wide-entries-after-a-pause.md)
 - [A resumed tail omitted lines while nodes kept different times](bugs/tail/nodes-kept-different-times.md)
+- [The replay of many pushes delayed a tail's new lines by a minute](bugs/tail/replay-of-many-pushes-delayed-a-tail.md)
 - [A resumed tail on a slow bucket never got the lines of its outage](bugs/tail/replay-read-one-object-at-a-time.md)
 - [A replay skipped objects that were created after a clock correction](bugs/tail/replay-skips-objects-by-creation.md)
 - [Slow tails with very wide entries stalled a fast one](bugs/tail/slow-tails-stalled-a-fast-one.md)
@@ -802,6 +804,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The test of a hedged push could cancel its own remote attempt](bugs/tests/hedge-test-canceled-its-remote-attempt.md)
 - [Tests of large results met the query timeout under the race detector](bugs/tests/large-results-timed-out-under-the-race-detector.md)
 - [The proxies of a test cluster took the next cluster's ports](bugs/tests/link-proxies-took-unreserved-ports.md)
+- [Scripts of earlier testers no longer fitted the product](bugs/tests/outside-scripts-were-replaced.md)
 - [A paused process could still answer](bugs/tests/pause-was-asynchronous.md)
 - [The probe of a port leaked its listener to a child process](bugs/tests/port-probe-leaked-a-listener.md)
 - [Tests of queries counted hedged bucket reads](bugs/tests/query-tests-counted-hedged-reads.md)
@@ -816,7 +819,6 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Tests depended on the machine's load and on other tests](bugs/tests/tests-depended-on-load-and-on-other-tests.md)
 - [Tests assumed that a push is stored in one partition](bugs/tests/tests-ignored-hedged-pushes.md)
 - [Some tests proved less than they seemed to](bugs/tests/tests-proved-less-than-they-seemed.md)
-- [Two scripts of earlier testers no longer fitted the product](bugs/tests/two-outside-scripts-were-replaced.md)
 - [Two seeds of the usage simulation exceeded the recovery timeout](bugs/tests/usage-simulation-exceeded-its-recovery-timeout.md)
 
 ## bugs/web

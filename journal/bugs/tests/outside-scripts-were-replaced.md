@@ -1,6 +1,6 @@
-# Two scripts of earlier testers no longer fitted the product
+# Scripts of earlier testers no longer fitted the product
 
-Both scripts run real processes, and are kept outside the repository.
+The scripts run real processes, and are kept outside the repository.
 
 ## D5: an import during a change of the retention is stored twice
 
@@ -23,3 +23,13 @@ for an hour, the original's control fails by design. The replacement differs in 
 Its fault, timing and verdict are unchanged.
 
 The developer (a model) of that change wrote it, and found that its control passes and that it still shows the bug on `b4d8a7ee`. The independent tester above judged it as strict as the original.
+
+## S7 and S11: expiries beside joined objects and a pause
+
+`s7_compact_keeps_expired_lines.py` and `s11_paused_expiry_deletes_unexpired_lines.py` shorten a retention with `confirm=true`, which now gets 428 without `X-Ringlog-Settings-Version`.
+In the replacements, the shared harness reads that version and sends it. The scripts are unchanged. Both show their bug on `7bdbd10`, and pass on `8d7f0d37`.
+
+## C16: a long line cannot be queried
+
+`long_line_cannot_be_queried.py` pushes a line of 30 MiB to nodes with 256 MiB, which now gets 400, since it is over 1/64 of that. So the line is refused, not served.
+With the script's own variables, a line of 3 MiB at 256 MiB and one of 30 MiB at 2 GiB are returned. `7bdbd10` returns the first too, so that run proves no fix.
