@@ -46,6 +46,17 @@ func (m *Manifest) GetRemovalRecord() RemovalRecord {
 	return m.snapshot.Value.getRemovalRecord(m.store.environment.Now())
 }
 
+// GetLastExpiredTimestamp returns an upper bound of the timestamps that the known expiries of m have removed. The record does not
+// distinguish those from lost entries, so after such an expiry the bound covers both.
+func (m *Manifest) GetLastExpiredTimestamp() int64 {
+	for _, expiry := range m.snapshot.Value.Expiries {
+		if _, isUnknown := expiry.GetUnknownEnd(); !isUnknown {
+			return m.GetRemovalRecord().Deletions.GetTimeRange().Max
+		}
+	}
+	return model.EmptyTimeRange.Max
+}
+
 // mayHaveRemovals is false if r, which has no record, has never lost an entry. A rebuild resets RemovalCount.
 func (r *root) mayHaveRemovals() bool {
 	return r.RemovalCount > 0 || r.Ingestion.ResetVersion != 0 || len(r.Expiries) > 0

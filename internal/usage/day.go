@@ -65,14 +65,15 @@ func (a *account) requiresDayFormat2() bool {
 
 func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a.StartBytes) }
 
-func (s *Service) applyMeasurement(a *account, measurement Measurement) {
+func (s *Service) applyMeasurement(ctx context.Context, a *account, measurement Measurement) {
 	// Format 1 has no record of what a rebuild has dropped.
 	if a.Latest.ResetVersion != 0 && a.Dropped.Day == 0 {
 		a.Dropped = droppedBytes{Day: measurement.Recent.Day, RecentBytes: unknownBytes, RetainedBytes: unknownBytes}
 	}
 	hasOmission := measurement.OmissionCount > a.Latest.OmissionCount
 	if measurement.ResetVersion != a.Latest.ResetVersion {
-		isRecentIntact := s.config.getFirstIntactDay(a.Tenant) < measurement.Recent.Day
+		manifest, err := s.config.Store.ReadManifest(ctx, a.Tenant)
+		isRecentIntact := err == nil && s.config.getFirstIntactDay(a.Tenant, manifest) < measurement.Recent.Day
 		newBytes := a.Dropped.applyRebuild(a.Latest, measurement, isRecentIntact)
 		// Both sizes of Recent include undecided bytes, so the totals must too. Those of a.Latest are never counted.
 		a.StartBytes, hasOmission = measurement.TotalBytes+measurement.UndecidedBytes-a.getIngestedBytes()-newBytes, true

@@ -49,7 +49,7 @@ func (s *Service) storeMeasurement(ctx context.Context, tenant string, allowsRes
 			return false
 		}
 		wasStale := updated.IsStale
-		s.applyMeasurement(&updated, measurement)
+		s.applyMeasurement(ctx, &updated, measurement)
 		updated.IsStale = wasStale
 		record.Accounts = append(slices.DeleteFunc(record.Accounts, func(other account) bool { return other.Tenant == tenant }), updated)
 		slices.SortFunc(record.Accounts, func(x, y account) int { return strings.Compare(x.Tenant, y.Tenant) })

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/version"
@@ -25,12 +26,14 @@ type RecentBytes struct {
 	TodayBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
-// getFirstIntactDay returns the first day from which on no retention or deletion selects an entry of tenant.
-func (c *Config) getFirstIntactDay(tenant string) int64 {
-	if c.GetLastRemovedTimestamp == nil {
-		return 0
+// getFirstIntactDay returns the first day from which on no retention or deletion selects an entry of tenant. After a longer
+// retention, only its manifest has the range of the earlier expiries.
+func (c *Config) getFirstIntactDay(tenant string, manifest *catalog.Manifest) int64 {
+	lastRemoved := manifest.GetLastExpiredTimestamp()
+	if c.GetLastRemovedTimestamp != nil {
+		lastRemoved = max(lastRemoved, c.GetLastRemovedTimestamp(tenant))
 	}
-	return max(0, merge.GetDay(c.GetLastRemovedTimestamp(tenant))+1)
+	return max(0, merge.GetDay(lastRemoved)+1)
 }
 
 // addBytes counts entries of a section with timeRange. A tenant object lies within one day.

@@ -113,7 +113,7 @@ func (s *Service) refreshAccount(ctx context.Context, day time.Time, current *ac
 	if err != nil {
 		return err
 	}
-	s.applyMeasurement(current, measurement)
+	s.applyMeasurement(ctx, current, measurement)
 	sums, err := s.getRecentSums(ctx, day)
 	current.applyCounters(sums[current.Tenant])
 	return err

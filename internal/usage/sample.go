@@ -199,7 +199,7 @@ func (s *Service) measureAccounts(ctx context.Context, accounts accountTable, te
 		defer mutex.Unlock()
 		for index, tenant := range batches[batchIndex] {
 			if err == nil && result.Measurements[index] != nil {
-				s.applyMeasurement(accounts.getOrCreate(tenant), *result.Measurements[index])
+				s.applyMeasurement(ctx, accounts.getOrCreate(tenant), *result.Measurements[index])
 			} else {
 				accounts.getOrCreate(tenant).IsStale = true
 			}
