@@ -43,8 +43,9 @@ func (s *Service) storeMeasurement(ctx context.Context, tenant string, allowsRes
 		record := &open.snapshot.Value
 		updated := record.getAccount(tenant)
 		measurement, err := meter{s.config, tenant, memory.Compaction, sched.Compaction}.measureTenant(ctx, false)
+		lacksManifest := measurement.StoredBytes == 0 && measurement.TotalBytes == 0 && measurement.ResetVersion == 0
 		// A rebuild loses the undecided bytes of the previous measurement, and a tenant without a manifest needs no account.
-		if err != nil || measurement.UndecidedBytes > 0 || measurement.StoredBytes == 0 && measurement.TotalBytes == 0 ||
+		if err != nil || measurement.UndecidedBytes > 0 || lacksManifest ||
 			!allowsReset && measurement.ResetVersion != updated.Latest.ResetVersion {
 			return false
 		}

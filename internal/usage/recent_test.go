@@ -179,6 +179,26 @@ func TestRebuildOfAnIntactManifestKeepsTheIngestionOfLinesBeforeADeletion(t *tes
 	requireEqual(t, int64(2*37*lineBytes), c.readAllRows()[0].IngestedBytes)
 }
 
+func TestBackfillAfterARebuildThatEmptiesTheManifestCounts(t *testing.T) {
+	c := newFakeCluster(t)
+	c.activateRetainedBytes()
+	c.getLastRemovedTimestamp = func(string) int64 { return c.now.UnixNano() }
+	start := c.now.AddDate(0, 0, -6).UnixNano()
+	c.publishLines(start, start+25, markChecked)
+	c.sampleManifest()
+	manifest, err := c.store.ReadManifest(t.Context(), "acme")
+	requireEqual(t, nil, err)
+	objects, err := manifest.ListObjects(t.Context(), model.AllTime)
+	requireEqual(t, nil, err)
+	requireEqual(t, nil, c.store.Bucket().Delete(t.Context(), objects[0].Key()))
+	requireEqual(t, nil, c.startService().MeasureAroundRebuild(t.Context(), "acme", func() error {
+		return c.store.RebuildManifest(t.Context(), "acme", nil)
+	}))
+	c.publishLines(start+25, start+32)
+	c.sampleManifest()
+	requireEqual(t, int64(32*lineBytes), c.sumIngestedBytes())
+}
+
 // The objects are lost with the manifest, so nothing records them.
 func TestResendAfterTheRebuildOfALostManifestCountsOnce(t *testing.T) {
 	c := newFakeCluster(t)
