@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
 	"ringlog/internal/wait"
@@ -28,7 +29,8 @@ const (
 // forwardingDurationKey is the context key of change.forwardingDuration.
 type forwardingDurationKey struct{}
 
-// damageTimeoutKey is the context key of the time.Duration after which retryPublication ends on ErrStorageDamaged. By default, it does not.
+// damageTimeoutKey is the context key of the time.Duration after which retryPublication ends on ErrStorageDamaged or
+// bucket.ErrRejected. By default, it does not.
 type damageTimeoutKey struct{}
 
 // lateCopyDamageTimeout is that duration for HideLateCopies. It is not 0, since one read may be corrupt.
@@ -194,7 +196,8 @@ func (r *Registry) retryPublication(ctx context.Context) error {
 	damageTimeout, hasDamageTimeout := ctx.Value(damageTimeoutKey{}).(time.Duration)
 	for startTime := time.Now(); ; {
 		err := r.StoredEntries.Publish(ctx)
-		isDamageLasting := hasDamageTimeout && errors.Is(err, ErrStorageDamaged) && time.Since(startTime) >= damageTimeout
+		needsRepair := errors.Is(err, ErrStorageDamaged) || errors.Is(err, bucket.ErrRejected)
+		isDamageLasting := hasDamageTimeout && needsRepair && time.Since(startTime) >= damageTimeout
 		if err == nil || errors.Is(err, ErrNotStarted) || isDamageLasting || !wait.Sleep(ctx, backoff.Next()) {
 			return err
 		}

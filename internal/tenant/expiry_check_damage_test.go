@@ -6,10 +6,19 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 )
 
 func TestHideLateCopiesRetriesDamageOnlyBriefly(t *testing.T) {
+	checkBriefPublicationRetry(t, ErrStorageDamaged)
+}
+
+func TestHideLateCopiesRetriesARejectedRequestOnlyBriefly(t *testing.T) {
+	checkBriefPublicationRetry(t, bucket.ErrRejected)
+}
+
+func checkBriefPublicationRetry(t *testing.T, publicationErr error) {
 	synctest.Test(t, func(t *testing.T) {
 		s, expected := newExpiryStore(t), newExpiryDeletion(100, 1000)
 		s.recordExpiry(expected)
@@ -19,7 +28,7 @@ func TestHideLateCopiesRetriesDamageOnlyBriefly(t *testing.T) {
 		startTime := time.Now()
 		s.StoredEntries.Publish = func(context.Context) error {
 			if time.Since(startTime) < expiryCheckTimeout/2 {
-				return ErrStorageDamaged
+				return publicationErr
 			}
 			return nil
 		}
