@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -158,6 +159,29 @@ func TestLongerRetentionReturnsNoCopyThatIsNewerThanAStoredLine(t *testing.T) {
 	requireEqual(t, true, slices.Contains(lines, "unflushed"))
 	knownbug.Expect(t, "A longer retention can return a copy of expired lines", func() error {
 		if len(lines) > 1 {
+			return fmt.Errorf("the search returns %q", lines)
+		}
+		return nil
+	})
+}
+
+func TestLongerRetentionReturnsNoCopyThatABackupOfAStoppedClusterPublishes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	uploadCopy := expireFlushedLine(t, cluster)
+	var stops sync.WaitGroup
+	for _, node := range cluster.Nodes {
+		stops.Go(node.Stop)
+	}
+	stops.Wait()
+	uploadCopy()
+	cluster.runAdmin(t, append([]string{"backup", "--to", cluster.getPrefix("backups").URL}, cluster.getBucketArguments()...)...).requireExit(0)
+	restartProcesses(t, cluster.Nodes...)
+	cluster.runAdminUntilSuccess(t, "tenant", "set", "acme", "retention=30d")
+	cluster.runAdminUntilSuccess(t, "compact")
+	lines := cluster.getClient(t, 0, "acme").queryLines(`{app="a"}`, "since=20d")
+	knownbug.Expect(t, "A longer retention can return a copy of expired lines", func() error {
+		if len(lines) > 0 {
 			return fmt.Errorf("the search returns %q", lines)
 		}
 		return nil

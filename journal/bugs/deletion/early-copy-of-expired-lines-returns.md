@@ -31,6 +31,10 @@ Only in that case do they flush the cluster once more, for up to a minute. A del
 whole if one of its records is not published. A copy also returns if it is not older than every stored line, or if the cluster cannot be flushed for 45 s.
 `TestLongerRetentionReturnsNoCopyThatIsNewerThanAStoredLine` is the expected failure.
 
+A backup or a move of a stopped cluster also publishes every stored object, and adds no deletion; an independent tester (a model) saw 5 lines return after `backup --bucket`. No fix was tried.
+Publishing only the notices of the stop markers would first need a proof that it omits no acknowledged line beside a lost replica or without a ring.
+`TestLongerRetentionReturnsNoCopyThatABackupOfAStoppedClusterPublishes` is the expected failure.
+
 **What can be decided.** Take two lines *a* and *b* of one stream, timestamp and size. In one history, *a* expires and a copy of *a* is then published. In the other, *b* expires
 while *a* is unflushed, and *a* is then published. The manifest records ranges, also in its `RemovalRecord`, so both histories end with the same state. A longer retention must hide
 *a* in the first and return it in the second. So no rule at the time of the change can work once the copy is published. A refusal has to apply to both, and in the second the shorter retention
