@@ -67,7 +67,11 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, evaluationTime time.Time, outcomes []ruleOutcome) {
 	next, evaluatedSince, hasFailedQuery := groupAlerts{}, map[string]time.Time{}, false
 	// unresolved is the alerts of state, and those that have fired in a backfill.
-	backfillBudgets, unresolved := g.divideBackfillBudget(evaluationTime), groupAlerts{}
+	backfillBudgets, unresolved := g.divideBackfillBudget(evaluationTime, true), groupAlerts{}
+	if g.canceledDuration > 0 {
+		// The edit has discarded the results of all rules, so those without pending alerts could miss a whole alert.
+		maps.Copy(backfillBudgets, g.divideBackfillBudget(evaluationTime, false))
+	}
 	maps.Copy(unresolved, g.state.alerts)
 	for index, key := range g.ruleKeys {
 		rule := rules[index]
@@ -118,13 +122,13 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 	}
 }
 
-// divideBackfillBudget divides one interval among the rules with pending alerts, by their index. Each gets an equal share of what
-// the faster ones do not need.
-func (g *groupRunner) divideBackfillBudget(evaluationTime time.Time) map[int]time.Duration {
+// divideBackfillBudget divides one interval among the rules with pending alerts or, unless hasPending, those without, by their index.
+// Each gets an equal share of what the faster ones do not need.
+func (g *groupRunner) divideBackfillBudget(evaluationTime time.Time, hasPending bool) map[int]time.Duration {
 	interval := g.group.getInterval()
 	var indexes []int
 	for index, key := range g.ruleKeys {
-		if g.state.alerts[key].hasPending() && slices.Min(g.ruleDurations[index][:]) <= interval {
+		if g.state.alerts[key].hasPending() == hasPending && slices.Min(g.ruleDurations[index][:]) <= interval {
 			indexes = append(indexes, index)
 		}
 	}

@@ -137,3 +137,39 @@ func TestEditsOfAnOverloadedGroupNeitherDropNorAddAlerts(t *testing.T) {
 		}
 	})
 }
+
+func TestEditOfAnOverloadedGroupDropsNoAlertOfARuleWithoutPendingAlerts(t *testing.T) {
+	const podCount, presentSeconds = 40, 9
+	for name, editedRules := range map[string][]Rule{
+		"removal":    nil,
+		"annotation": {{Alert: "B", Expression: timeoutExpression, Annotations: map[string]string{"summary": "edited"}}},
+	} {
+		for offset := range time.Duration(6) {
+			t.Run(name+"/"+(offset*time.Second).String(), func(t *testing.T) {
+				var startSeconds atomic.Int64
+				runCluster(t, func(instant time.Time) (pods []string) {
+					for pod := range int64(podCount) {
+						if age := instant.Unix() - startSeconds.Load() - pod; age >= 0 && age < presentSeconds {
+							pods = append(pods, strconv.FormatInt(pod, 10))
+						}
+					}
+					return pods
+				}, func(c *testCluster) {
+					startSeconds.Store(time.Now().Unix() + 20)
+					group := newGroupWithInterval(time.Second)
+					fastRules := group.Rules[:1]
+					group.Rules = slices.Concat(fastRules, []Rule{{Alert: "B", Expression: timeoutExpression}})
+					c.setQueryDelay(timeoutExpression, 6*time.Second)
+					c.storeGroup(group)
+					time.Sleep((35 + offset) * time.Second)
+					group.Rules = slices.Concat(fastRules, editedRules)
+					c.storeGroup(group)
+					time.Sleep(time.Minute)
+					for pod := range podCount {
+						require.Equal(c.t, []bool{true, false}, c.listStates(strconv.Itoa(pod)))
+					}
+				})
+			})
+		}
+	}
+}
