@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/bucket"
@@ -78,10 +80,12 @@ type alertStore struct {
 	saved    atomic.Pointer[savedState]
 }
 
-// savedState has the fields of the last groupState whose PUT by this node has succeeded.
+// savedState describes the last groupState whose PUT by this node has succeeded. It is immutable.
 type savedState struct {
-	time        time.Time
-	changeCount int64
+	time time.Time
+	// endedStartTimes holds the StartsAt of each of its resolutions whose alert has fired in an object that this node has replaced by
+	// one in which it does not.
+	endedStartTimes map[string]time.Time
 }
 
 // objectSummary describes the object as this node has last loaded or written it.
@@ -89,6 +93,8 @@ type objectSummary struct {
 	etag bucket.ETag
 	time time.Time
 	alertSummary
+	// firingHashes has, in ascending order, a hash of the labels of each firing alert.
+	firingHashes []uint64
 	// needsRewrite is set for a corrupt object, and after a PUT with an unknown outcome.
 	needsRewrite bool
 }
@@ -149,7 +155,33 @@ func (s *alertStore) readChange(ctx context.Context) (*storedAlerts, bucket.ETag
 }
 
 func (s *alertStore) setKnown(object storedAlerts, etag bucket.ETag) {
-	s.known.Store(&objectSummary{etag: etag, time: object.Time, alertSummary: object.Rules.summarize()})
+	known := &objectSummary{etag: etag, time: object.Time, alertSummary: object.Rules.summarize()}
+	for _, alerts := range object.Rules {
+		for labels, alert := range alerts {
+			if alert.State == stateFiring {
+				known.firingHashes = append(known.firingHashes, xxh3.HashString(labels))
+			}
+		}
+	}
+	slices.Sort(known.firingHashes)
+	s.known.Store(known)
+}
+
+func (o *objectSummary) hasFiringAlert(labels string) bool {
+	_, isFiring := slices.BinarySearch(o.firingHashes, xxh3.HashString(labels))
+	return isFiring
+}
+
+// setSaved records that state, which s.known describes, has overwritten the object that replaced describes.
+func (s *alertStore) setSaved(state *groupState, replaced *objectSummary) {
+	saved, previous, known := &savedState{state.time, map[string]time.Time{}}, s.saved.Load(), s.known.Load()
+	for labels, item := range state.resolutions {
+		hasEnded := previous.endedStartTimes[labels].Equal(item.StartsAt) || replaced.hasFiringAlert(labels) && !replaced.time.Before(item.StartsAt)
+		if hasEnded && !known.hasFiringAlert(labels) && state.time.Sub(item.StartsAt) < catchUpWindow {
+			saved.endedStartTimes[labels] = item.StartsAt
+		}
+	}
+	s.saved.Store(saved)
 }
 
 // getKnownTime returns the time of s.known, or the zero time before the first read.
@@ -206,7 +238,7 @@ func (s *alertStore) save(ctx context.Context, state *groupState) error {
 		etag, err := s.tenant.config.Bucket.PutIf(ctx, s.key, data, uncertain.etag)
 		if err == nil {
 			s.setKnown(object, etag)
-			s.saved.Store(&savedState{state.time, state.changeCount})
+			s.setSaved(state, &uncertain)
 		} else if ctx.Err() != nil {
 			s.isUnreachable.Store(true)
 		}

@@ -90,6 +90,8 @@ type testCluster struct {
 	isBucketRefusing atomic.Bool
 	// hasCutLink keeps the first two candidates from reaching each other.
 	hasCutLink atomic.Bool
+	// responseLatency is the time.Duration between the arrival of a request at a receiver and its response.
+	responseLatency atomic.Int64
 
 	mutex         sync.Mutex
 	notifications map[string][]receivedNotification
@@ -313,6 +315,9 @@ func (n *testNode) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, errors.New("the receiver hangs")
 	}
 	body := require.Value(io.ReadAll(request.Body))
+	if latency := time.Duration(c.responseLatency.Load()); latency > 0 {
+		defer wait.Sleep(request.Context(), latency)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if host == "samples.invalid" {

@@ -241,7 +241,7 @@ func (g *groupRunner) loadAlerts(ctx context.Context) {
 	}
 	if copied := g.store.copied.Swap(nil); copied != nil && !g.isFromEarlierGroup(copied) {
 		g.adoptCopy(copied)
-		g.adoptMarks(copied, stored, changeCount)
+		g.adoptMarks(copied, stored)
 		g.state.adoptionTime = g.config.Clock.Now()
 	}
 	last := g.last.Load()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -123,6 +124,43 @@ func TestTakeoverWithAnOldCopyRepeatsNoResolvedAlert(t *testing.T) {
 		time.Sleep(maxDeliveryDelay)
 		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
 	})
+}
+
+func TestHandbackDelaysNoResolutionOfAnAlertWhoseEndIsStored(t *testing.T) {
+	const podCount, firingSeconds, maxDelay = 15, 8, 5 * time.Second
+	for downtime := 7 * time.Second; downtime < 10*time.Second; downtime += 700 * time.Millisecond {
+		t.Run(downtime.String(), func(t *testing.T) {
+			t.Parallel()
+			var startSeconds atomic.Int64
+			runCluster(t, func(instant time.Time) (pods []string) {
+				for pod := range int64(podCount) {
+					if age := instant.Unix() - startSeconds.Load() - pod; age >= 0 && age < firingSeconds {
+						pods = append(pods, strconv.FormatInt(pod, 10))
+					}
+				}
+				return pods
+			}, func(c *testCluster) {
+				startSeconds.Store(time.Now().Add(8*time.Second + downtime).Unix())
+				c.responseLatency.Store(int64(500 * time.Millisecond))
+				c.storeGroup(newGroupWithInterval(time.Second))
+				time.Sleep(10 * time.Second)
+				c.nodes[0].stop()
+				time.Sleep(downtime)
+				c.nodes[0].start()
+				time.Sleep(time.Minute)
+				notifications := c.listNotifications("first.invalid")
+				for pod := range podCount {
+					require.Equal(c.t, []bool{true, false}, c.listStates(strconv.Itoa(pod)))
+					first := notifications[slices.IndexFunc(notifications, func(item receivedNotification) bool {
+						return item.Labels["pod"] == strconv.Itoa(pod) && !item.isFiring()
+					})]
+					if delay := first.time.Sub(first.EndsAt); delay > maxDelay {
+						c.t.Errorf("the resolution of pod %d is %s late, expected at most %s", pod, delay, maxDelay)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {

@@ -225,7 +225,7 @@ type alertSender struct {
 	isHoldingResolutions bool
 	// holdTime is when isHoldingResolutions was last false before a delivery.
 	holdTime time.Time
-	// markedResolutions holds those that the last delivery has omitted because of an alertMark.
+	// markedResolutions holds those that the last delivery has omitted because of alertMarks.
 	markedResolutions map[string]resolution
 	// deliveredStartTimes holds the groupState.undeliveredStartTimes whose alerts this sender has sent as firing.
 	deliveredStartTimes map[string]time.Time

@@ -89,7 +89,7 @@ type groupCopy struct {
 	InitialETag bucket.ETag `json:"initial_etag"`
 	// Resolutions is groupState.resolutions, which the stored alerts lack.
 	Resolutions map[string]resolution `json:"resolutions"`
-	// MarkedStartTimes holds the startTime of each alertMark, by the text of the labels of its alert.
+	// MarkedStartTimes holds the start time of each alert in alertMarks, by the text of its labels.
 	MarkedStartTimes map[string]time.Time `json:"marked_start_times,omitempty"`
 }
 

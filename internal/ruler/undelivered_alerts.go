@@ -15,39 +15,25 @@ import (
 //   - The replay and the resolution of a marked alert are left to the one node whose conditional PUT replaces the object in which it fires.
 //   - A mark expires catchUpWindow after the start of its alert. Then any node sends the resolution, and none the replay.
 
-const (
-	// noChangeCount differs from every changeCount of an alertStore.
-	noChangeCount = -1
-	// maxMarkBytes is the size of a group's marks from which its evaluator marks no further alert.
-	maxMarkBytes = 64 << 10
-)
+// maxMarkBytes is the size of a group's marks from which its evaluator marks no further alert.
+const maxMarkBytes = 64 << 10
 
-type alertMark struct {
-	startTime time.Time
-	// changeCount is one at which the stored object has the alert as firing, or noChangeCount.
-	changeCount int64
-}
-
-// alertMarks holds marks by the text of the labels of their alerts. It is safe for concurrent use.
+// alertMarks holds the start time of each marked alert by the text of its labels. It is safe for concurrent use.
 type alertMarks struct {
 	mutex    sync.Mutex
-	byLabels map[string]alertMark
+	byLabels map[string]time.Time
 }
 
-// addMarks returns the startTime of each unexpired mark.
-func (m *alertMarks) addMarks(added map[string]alertMark, now time.Time) map[string]time.Time {
+// addMarks returns the start time of each unexpired mark.
+func (m *alertMarks) addMarks(added map[string]time.Time, now time.Time) map[string]time.Time {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.byLabels == nil {
-		m.byLabels = map[string]alertMark{}
+		m.byLabels = map[string]time.Time{}
 	}
 	maps.Copy(m.byLabels, added)
-	maps.DeleteFunc(m.byLabels, func(_ string, mark alertMark) bool { return now.Sub(mark.startTime) >= catchUpWindow })
-	startTimes := map[string]time.Time{}
-	for labels, mark := range m.byLabels {
-		startTimes[labels] = mark.startTime
-	}
-	return startTimes
+	maps.DeleteFunc(m.byLabels, func(_ string, startTime time.Time) bool { return now.Sub(startTime) >= catchUpWindow })
+	return maps.Clone(m.byLabels)
 }
 
 func (m *alertMarks) measureBytes() (size int) {
@@ -59,7 +45,7 @@ func (m *alertMarks) measureBytes() (size int) {
 	return size
 }
 
-func (m *alertMarks) getMark(labels string) alertMark {
+func (m *alertMarks) getStartTime(labels string) time.Time {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.byLabels[labels]
@@ -67,7 +53,7 @@ func (m *alertMarks) getMark(labels string) alertMark {
 
 // markUndeliveredAlerts returns groupCopy.MarkedStartTimes.
 func (g *groupRunner) markUndeliveredAlerts(evaluated *evaluatedAlerts) map[string]time.Time {
-	marks, sentTime, saved, now := map[string]alertMark{}, g.getLatestSentTime(), g.store.saved.Load(), g.config.Clock.Now()
+	marks, sentTime, saved, now := map[string]time.Time{}, g.getLatestSentTime(), g.store.saved.Load(), g.config.Clock.Now()
 	if len(g.getAlertmanagerURLs(g.tenant)) > 0 && saved.time.After(sentTime) {
 		size := g.marks.measureBytes()
 		for index, key := range g.ruleKeys {
@@ -75,7 +61,7 @@ func (g *groupRunner) markUndeliveredAlerts(evaluated *evaluatedAlerts) map[stri
 				startTime := g.getFiringTime(g.group.Rules[index], alert, evaluated.Time)
 				isUndelivered := alert.State == stateFiring && startTime.After(sentTime) && startTime.After(evaluated.predecessorTime)
 				if isUndelivered && !startTime.After(saved.time) && now.Sub(startTime) < catchUpWindow && size < maxMarkBytes {
-					marks[labels], size = alertMark{startTime, saved.changeCount}, size+labelOverheadBytes+len(labels)
+					marks[labels], size = startTime, size+labelOverheadBytes+len(labels)
 				}
 			}
 		}
@@ -83,17 +69,14 @@ func (g *groupRunner) markUndeliveredAlerts(evaluated *evaluatedAlerts) map[stri
 	return g.marks.addMarks(marks, now)
 }
 
-// adoptMarks takes in the marks of copied. stored is the object that was read at changeCount, or nil.
-func (g *groupRunner) adoptMarks(copied *groupCopy, stored groupAlerts, changeCount int64) {
-	marks := map[string]alertMark{}
+// adoptMarks takes in the marks of copied. stored is the object that was read with it, or nil.
+func (g *groupRunner) adoptMarks(copied *groupCopy, stored groupAlerts) {
+	marks := copied.MarkedStartTimes
 	g.state.undeliveredStartTimes = map[string]time.Time{}
-	for labels, startTime := range copied.MarkedStartTimes {
-		marks[labels] = alertMark{startTime, noChangeCount}
-	}
 	for index, key := range g.ruleKeys {
 		for labels, alert := range stored[key] {
-			if startTime := marks[labels].startTime; alert.State == stateFiring && g.getFiringTime(g.group.Rules[index], alert, g.state.time).Equal(startTime) {
-				marks[labels], g.state.undeliveredStartTimes[labels] = alertMark{startTime, changeCount}, startTime
+			if startTime := marks[labels]; alert.State == stateFiring && g.getFiringTime(g.group.Rules[index], alert, g.state.time).Equal(startTime) {
+				g.state.undeliveredStartTimes[labels] = startTime
 			}
 		}
 	}
@@ -102,9 +85,8 @@ func (g *groupRunner) adoptMarks(copied *groupCopy, stored groupAlerts, changeCo
 
 // checkMark reports whether item ends a marked alert and, if so, whether this node has stored that end before any other.
 func (g *groupRunner) checkMark(labels string, item resolution) (isMarked, hasStoredEnd bool) {
-	mark, saved := g.marks.getMark(labels), g.store.saved.Load()
-	isMarked = mark.startTime.Equal(item.StartsAt) && g.config.Clock.Now().Sub(mark.startTime) < catchUpWindow
-	return isMarked, isMarked && saved.changeCount == mark.changeCount && !saved.time.Before(item.EndsAt)
+	isMarked = g.marks.getStartTime(labels).Equal(item.StartsAt) && g.config.Clock.Now().Sub(item.StartsAt) < catchUpWindow
+	return isMarked, isMarked && g.store.saved.Load().endedStartTimes[labels].Equal(item.StartsAt)
 }
 
 // hasReleasedResolution reports whether one of markedResolutions may now be sent.
