@@ -163,6 +163,27 @@ func TestHandbackDelaysNoResolutionOfAnAlertWhoseEndIsStored(t *testing.T) {
 	}
 }
 
+func TestResumedEvaluatorRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newGroupWithInterval(time.Hour)
+		group.Rules = []Rule{{Record: "lines", Expression: "1"}}
+		c.storeGroup(group)
+		evaluationTime := getSchedule(group).getFollowingTime(time.Now())
+		time.Sleep(time.Until(evaluationTime) - 20*time.Second)
+		c.nodes[0].pause.set(true)
+		time.Sleep(20*time.Second + 2*catchUpWindow)
+		require.Equal(c.t, []float64{1}, c.getSamples(evaluationTime))
+		c.nodes[0].pause.set(false)
+		time.Sleep(maxDeliveryDelay)
+		knownbug.Expect(c.t, "An evaluator that returns from a pause or a partition can repeat old samples", func() error {
+			if samples := c.getSamples(evaluationTime); len(samples) != 1 {
+				return fmt.Errorf("the receiver has the samples %v for one timestamp, expected one", samples)
+			}
+			return nil
+		})
+	})
+}
+
 func TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
 	// A receiver that hangs until the takeover gets its sample from the successor.
 	for _, isReceiverHung := range []bool{false, true} {

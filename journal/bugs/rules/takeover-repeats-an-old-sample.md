@@ -1,4 +1,4 @@
-# A takeover repeated a sample that was up to an interval old
+# A takeover repeated a sample that was up to an interval old (partly fixed)
 
 **Found by** an independent tester (a model), on the fix of [repeated samples](edit-repeated-a-sample.md). `b4d8a7ee` does the same.
 
@@ -14,4 +14,8 @@ The hashes are outside the copy's digest: a new copy in each interval would move
 
 **Unchanged.** Samples are still repeated if no node has such a copy, as after a restart of all candidates, and in the catch-up of the last 30 s.
 
-**Test.** `TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow`, which failed without the fix.
+**Open.** A second independent tester (a model) paused the evaluator, or cut it off, for 70 s. On its return it sent other values for samples of up to 66 s ago,
+which its successor had delivered. A runner that has survived fetches no copy before it evaluates or sends samples. No fix was attempted: it needs a fetch before
+the recording rules and another check of each queued request, and no time was left to review that.
+
+**Tests.** `TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow` failed without the fix. `TestResumedEvaluatorRepeatsNoSampleBeyondTheCatchUpWindow` is expected to fail.
