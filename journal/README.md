@@ -291,7 +291,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A second export truncated the file that the first had finished](bugs/clients/second-export-truncated-a-finished-file.md)
 - [A signal dropped the last lines of a pipe](bugs/clients/signal-dropped-the-end-of-a-pipe.md)
 - [`--step` refused days](bugs/clients/step-flag-refused-days.md)
-- [Telegraf loses repeated lines with a coarse clock (a limit)](bugs/clients/telegraf-lost-repeated-lines.md)
+- [Telegraf loses repeated lines with a coarse clock (open)](bugs/clients/telegraf-lost-repeated-lines.md)
 - [One rejected line stopped Telegraf for good](bugs/clients/telegraf-stopped-at-rejected-item.md)
 - [An import without the scope read can repeat or reorder lines (open)](bugs/clients/write-only-import-repeats-or-reorders-lines.md)
 
@@ -330,6 +330,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A delayed delete request undid a cancellation](bugs/deletion/delayed-request-undoes-cancellation.md)
 - [A longer retention returned a copy of expired lines that arrived before it](bugs/deletion/early-copy-of-expired-lines-returns.md)
 - [An empty line after a POST shortened a later delete request](bugs/deletion/empty-line-shortened-a-delete-request.md)
+- [The usage omitted a backfill after a rebuild that left the manifest empty](bugs/deletion/empty-rebuild-omitted-later-backfill.md)
 - [Expired lines stayed in packs](bugs/deletion/expired-lines-in-packs.md)
 - [One failed rename blocked all deletions](bugs/deletion/failed-release-blocked-deletions.md)
 - [A file shortened the retention of a tenant whose lines were hidden](bugs/deletion/file-shortened-retention-of-hidden-lines.md)
@@ -356,9 +357,11 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A push after the cancel period got 204, and was erased](bugs/deletion/push-after-cancel-period.md)
 - [A queued record outlasted the erasure of a WAL](bugs/deletion/queued-record-outlasted-erasure.md)
 - [A rebuild billed the lines of an abandoned object again](bugs/deletion/rebuild-billed-abandoned-lines-again.md)
+- [A rebuild after a longer retention billed expired lines again](bugs/deletion/rebuild-billed-expired-lines-again.md)
 - [A rebuild after a sweep billed the removed lines again](bugs/deletion/rebuild-billed-removed-lines.md)
 - [A rebuilt manifest lost the usage of backdated lines](bugs/deletion/rebuild-lost-backdated-usage.md)
 - [A rebuild that dropped nothing made later rebuilds omit usage](bugs/deletion/rebuild-records-false-missing-bytes.md)
+- [One tenant's rejected PUTs delayed another's delete request by 45 s](bugs/deletion/rejected-put-delayed-another-tenants-deletion.md)
 - [A read that the bucket rejected omitted an object from the usage](bugs/deletion/rejected-read-omits-usage.md)
 - [A removed node still had the lines in its cache at `processed`](bugs/deletion/removed-node-kept-its-cache.md)
 - [A resend that was removed before a merge was billed twice](bugs/deletion/removed-resend-billed-twice.md)
@@ -627,11 +630,13 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Damaged settings stopped the resends of a group whose queries all fail](bugs/rules/damaged-settings-stopped-resends.md)
 - [A restore drill sent false alerts](bugs/rules/drill-sent-alerts.md)
 - [An alert fired before its `for` after an isolation of the evaluator](bugs/rules/early-alert-after-isolation.md)
+- [An edit of an overloaded group dropped alerts of a rule without pending alerts](bugs/rules/edit-discarded-a-result.md)
 - [An edit dropped queued samples if any rule of the tenant failed](bugs/rules/edit-dropped-queued-samples.md)
 - [An edit sent a second value for a timestamp](bugs/rules/edit-repeated-a-sample.md)
 - [Edits of an overloaded group dropped its short alerts](bugs/rules/edits-stopped-the-backfill.md)
 - [`rules test` refused a file with an empty group](bugs/rules/empty-group-in-rule-file.md)
 - [A new runner resent nothing until its first evaluation ended](bugs/rules/first-evaluation-stopped-resends.md)
+- [A handback delayed resolutions whose end was stored](bugs/rules/handback-delayed-resolutions.md)
 - [A handback in an outage dropped a short alert](bugs/rules/handback-dropped-a-short-alert.md)
 - [A held resolution was dropped, or held for too long](bugs/rules/held-resolution-was-not-sent.md)
 - [A hung bucket made a group skip evaluations](bugs/rules/hung-bucket-skipped-evaluations.md)
@@ -668,7 +673,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A takeover of rules needed the bucket](bugs/rules/takeover-needed-the-bucket.md)
 - [A takeover omits an alert that its predecessor did not deliver (partly fixed)](bugs/rules/takeover-omits-an-undelivered-alert.md)
 - [An alert that fired only during a takeover was sent only as resolved](bugs/rules/takeover-omitted-short-alerts.md)
-- [A takeover repeated a sample that was up to an interval old](bugs/rules/takeover-repeats-an-old-sample.md)
+- [A takeover repeated a sample that was up to an interval old (partly fixed)](bugs/rules/takeover-repeats-an-old-sample.md)
 - [The templates of one rule took 700 MiB](bugs/rules/template-caches.md)
 - [The duration of a query timeout counted toward `for`](bugs/rules/timeouts-counted-toward-for.md)
 - [Two evaluators can repeat a short alert after its resolution (open)](bugs/rules/two-evaluators-lack-a-delivery-record.md)

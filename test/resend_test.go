@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 )
 
@@ -67,6 +68,26 @@ func TestEqualMessagesInDifferentRequestsOfRsyslogAreBothStored(t *testing.T) {
 			requireEqual(t, 4, len(cluster.getClient(t, 0, tenant).queryLines(`{service_name=~".+"}`)))
 		}
 	}
+}
+
+func TestEqualBatchesOfTelegrafWithCoarseTimestampsAreBothStored(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client := cluster.getClient(t, 0, "acme")
+	body := fmt.Sprintf("{\"index\":{}}\n{\"@timestamp\":%d,\"message\":\"equal\"}\n", baseTime.Unix())
+	for range 2 {
+		client.withHeader("Content-Type", "application/x-ndjson").withHeader("User-Agent", "elastic/6.2.37").send(http.MethodPost, "/_bulk", []byte(body))
+	}
+	lineCount := len(client.queryLines(`{service_name=~".+"}`))
+	if lineCount == 0 {
+		t.Fatal("no batch is stored")
+	}
+	knownbug.Expect(t, "Telegraf with coarse timestamps loses equal batches", func() error {
+		if lineCount != 2 {
+			return fmt.Errorf("%d of 2 lines are stored", lineCount)
+		}
+		return nil
+	})
 }
 
 // sendRsyslogRequest sends messages without IDs, with rsyslog's headers and headerName. The timestamp of each is its length in
