@@ -104,39 +104,57 @@ func TestRebuildAfterALongerRetentionCountsNoStoredLineAgain(t *testing.T) {
 	requireEqual(t, int64(25*lineBytes), c.readAllRows()[0].IngestedBytes)
 }
 
-// The expired object awaits its deletion, like a late upload, and no setting selects its lines.
+// measureRebuildAfterExpiry returns the bytes that are counted for 25 lines. Their expired object awaits its deletion, like a late
+// upload, and no setting selects its lines.
+func measureRebuildAfterExpiry(t *testing.T, ageInDays int, hasSecondVersion, recordsExpiry bool) int64 {
+	c := newFakeCluster(t)
+	if hasSecondVersion {
+		c.activateRetainedBytes()
+	}
+	c.store = catalog.NewStore(catalog.Config{Bucket: c.store.Bucket(), IsFeatureActive: func(version.Feature) bool { return hasSecondVersion }})
+	start := c.now.AddDate(0, 0, -ageInDays).UnixNano()
+	c.publishLines(start, start+25)
+	transaction, err := c.store.Begin(t.Context(), "acme")
+	requireEqual(t, nil, err)
+	objects, err := transaction.ListObjects(t.Context(), model.AllTime)
+	requireEqual(t, nil, err)
+	change := catalog.Change{Remove: objects}
+	if recordsExpiry {
+		change.Expired = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.TimeRange{Max: start + 25}}}
+	}
+	_, err = transaction.Commit(t.Context(), change)
+	requireEqual(t, nil, err)
+	c.sampleManifest()
+	requireEqual(t, nil, c.startService().MeasureAroundRebuild(t.Context(), "acme", func() error {
+		return c.store.RebuildManifest(t.Context(), "acme", func(_ context.Context, object *catalog.Object, targetKey string) error {
+			data, _, _ := encodeLines(t, start, start+25)
+			*object = objects[0]
+			return c.store.Bucket().Put(t.Context(), targetKey, data)
+		})
+	}))
+	c.sampleManifest()
+	requireEqual(t, objects[0].Size, c.measurement.StoredBytes)
+	return c.sumIngestedBytes()
+}
+
 func TestRebuildAfterALongerRetentionCountsNoExpiredLineAgain(t *testing.T) {
 	for _, ageInDays := range []int{1, 5} {
 		for _, hasSecondVersion := range []bool{false, true} {
-			c := newFakeCluster(t)
-			if hasSecondVersion {
-				c.activateRetainedBytes()
-			}
-			c.store = catalog.NewStore(catalog.Config{Bucket: c.store.Bucket(), IsFeatureActive: func(version.Feature) bool { return hasSecondVersion }})
-			start := c.now.AddDate(0, 0, -ageInDays).UnixNano()
-			c.publishLines(start, start+25)
-			transaction, err := c.store.Begin(t.Context(), "acme")
-			requireEqual(t, nil, err)
-			objects, err := transaction.ListObjects(t.Context(), model.AllTime)
-			requireEqual(t, nil, err)
-			expired := model.Deletion{Query: model.AllStreamsQuery, TimeRange: model.TimeRange{Max: start + 25}}
-			_, err = transaction.Commit(t.Context(), catalog.Change{Remove: objects, Expired: model.Deletions{expired}})
-			requireEqual(t, nil, err)
-			c.sampleManifest()
-			requireEqual(t, nil, c.startService().MeasureAroundRebuild(t.Context(), "acme", func() error {
-				return c.store.RebuildManifest(t.Context(), "acme", func(_ context.Context, object *catalog.Object, targetKey string) error {
-					data, _, _ := encodeLines(t, start, start+25)
-					*object = objects[0]
-					return c.store.Bucket().Put(t.Context(), targetKey, data)
-				})
-			}))
-			c.sampleManifest()
-			requireEqual(t, objects[0].Size, c.measurement.StoredBytes)
-			if actual := c.sumIngestedBytes(); actual != 25*lineBytes {
+			if actual := measureRebuildAfterExpiry(t, ageInDays, hasSecondVersion, true); actual != 25*lineBytes {
 				t.Errorf("ageInDays %d, hasSecondVersion %t: %d bytes are counted, expected %d", ageInDays, hasSecondVersion, actual, 25*lineBytes)
 			}
 		}
 	}
+}
+
+func TestRebuildCountsNoLineAgainWhoseExpiryIsNotRecorded(t *testing.T) {
+	actual := measureRebuildAfterExpiry(t, 1, false, false)
+	knownbug.Expect(t, "Usage can count removed lines twice", func() error {
+		if actual > 25*lineBytes {
+			return fmt.Errorf("%d bytes are counted, expected at most %d", actual, 25*lineBytes)
+		}
+		return nil
+	})
 }
 
 func (c *fakeCluster) sampleManifest() {

@@ -14,4 +14,4 @@ the growth also begins after its lost objects. That can omit lines, and the row 
 
 **Remains.** The lines count again if the manifest has no record of their expiry; `docs/usage.md` lists those cases.
 
-**Test.** `TestRebuildAfterALongerRetentionCountsNoExpiredLineAgain`.
+**Test.** `TestRebuildAfterALongerRetentionCountsNoExpiredLineAgain`. `TestRebuildCountsNoLineAgainWhoseExpiryIsNotRecorded` is expected to fail.
