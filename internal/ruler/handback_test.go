@@ -184,6 +184,27 @@ func TestResumedEvaluatorRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
 	})
 }
 
+func TestGroupThatIsCreatedAgainAfterATakeoverSendsItsSampleAtOnce(t *testing.T) {
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newGroupWithInterval(time.Hour)
+		// The alert replaces the initial object of the group, so a successor has its ETag only from the copy.
+		group.Rules = append(group.Rules, Rule{Record: "lines", Expression: "1"})
+		evaluationTime := getSchedule(group).getFollowingTime(time.Now())
+		time.Sleep(time.Until(evaluationTime) + time.Minute)
+		c.storeGroup(group)
+		time.Sleep(10 * time.Second)
+		c.nodes[0].stop()
+		time.Sleep(15 * time.Second)
+		require.Equal(c.t, []float64{1}, c.getSamples(evaluationTime))
+		require.NoError(c.t, c.nodes[2].ruler.Load().deleteGroups(c.t.Context(), "acme", "shop", ""))
+		time.Sleep(5 * time.Second)
+		group.Rules = []Rule{{Record: "lines", Expression: "2"}}
+		c.storeGroup(group)
+		time.Sleep(10 * time.Second)
+		require.Equal(c.t, []float64{1, 2}, c.getSamples(evaluationTime))
+	})
+}
+
 func TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
 	// A receiver that hangs until the takeover gets its sample from the successor.
 	for _, isReceiverHung := range []bool{false, true} {

@@ -61,8 +61,9 @@ func (g *groupRunner) evaluateRecordingRules(ctx context.Context, rules []Rule, 
 }
 
 // hashSamples identifies, on every node, the samples at evaluationTime of the rule that has key in isRecorded.
+// initialETag distinguishes a group that was created again from the one in a held copy.
 func (g *groupRunner) hashSamples(key string, evaluationTime time.Time) uint64 {
-	return xxh3.HashStringSeed(g.deletionID+g.store.key+key, uint64(evaluationTime.UnixNano()))
+	return xxh3.HashStringSeed(g.deletionID+g.store.key+string(g.state.initialETag)+key, uint64(evaluationTime.UnixNano()))
 }
 
 // listDeliveredSamples returns encodedCopy.DeliveredSamples.
