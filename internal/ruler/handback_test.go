@@ -205,6 +205,24 @@ func TestGroupThatIsCreatedAgainAfterATakeoverSendsItsSampleAtOnce(t *testing.T)
 	})
 }
 
+func TestHandbackKeepsTheReplayOfAnUndeliveredAlert(t *testing.T) {
+	runWithUndeliveredAlert(t, 8, func(c *testCluster) {
+		time.Sleep(6500 * time.Millisecond)
+		c.nodes[0].pause.set(true)
+		time.Sleep(6 * time.Second)
+		c.nodes[0].pause.set(false)
+		time.Sleep(8 * time.Second)
+		c.setAlertmanagersHung(false)
+		time.Sleep(maxDeliveryDelay)
+		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", func() error {
+			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
+				return fmt.Errorf("the states of the alert are %v, expected firing and resolved", states)
+			}
+			return nil
+		})
+	})
+}
+
 func TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
 	// A receiver that hangs until the takeover gets its sample from the successor.
 	for _, isReceiverHung := range []bool{false, true} {

@@ -18,8 +18,11 @@ one or two further faults, none of 3,037 such replays followed a resolution. The
 **Open.** The alert is still omitted if it has ended before the evaluator fails, if no poll (every 3 s) has seen it, or if the bucket is unreachable. In those runs, with a new alert
 of 1 to 7 s in each second, the omitted alerts fell only from 5,657 to 4,854. The rest needs the delivery state in the stored alerts, and a PUT before every resolution.
 
+A second independent tester (a model) found that a handback or an edit before Alertmanager accepts the replay drops it too. Only the successor's `undeliveredStartTimes`
+records it: copies lack it, and an edit clears it. No fix was attempted, since no time was left to review a change to who may replay.
+
 **Another bug.** With and without the fix, those runs sent some alerts as firing after their resolution (209 and 242 alerts): mostly with a cut link between two evaluators,
 and in a few after a pause of the evaluator that followed the hang. It has [an entry of its own](two-evaluators-lack-a-delivery-record.md).
 
 **Tests.** `TestTakeoverReplaysAnAlertThatItsPredecessorHasStoredButNotSent` failed without the fix, and `TestTakeoverWithAnOldCopyRepeatsNoResolvedAlert` fails if the evaluator does not hold the resolution.
-`TestTakeoverReplaysAnUndeliveredAlertThatEndedBeforeTheFailure` is expected to fail.
+`TestTakeoverReplaysAnUndeliveredAlertThatEndedBeforeTheFailure` and `TestHandbackKeepsTheReplayOfAnUndeliveredAlert` are expected to fail.
