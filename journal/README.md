@@ -652,6 +652,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A paused erasure removed the rules of the next owner](bugs/rules/paused-erasure-removed-rules.md)
 - [A quick restart of the evaluator dropped short alerts](bugs/rules/quick-restart-dropped-short-alerts.md)
 - [Secrets of receiver URLs were shown](bugs/rules/receiver-secrets.md)
+- [A group that was created again after a takeover sent no sample until its next interval](bugs/rules/recreated-group-sent-no-sample.md)
 - [A group that was created again skipped `for`](bugs/rules/recreated-group-skipped-for.md)
 - [A repeated YAML key exhausted a node's memory](bugs/rules/repeated-yaml-key.md)
 - [A short alert was sent as firing after its resolution](bugs/rules/replay-followed-its-resolution.md)

@@ -12,5 +12,6 @@ A failure now resets that delay, which costs up to two attempts a second during 
 
 A third tester (a model) found a regression of that: if each attempt failed after a second or more, another was always running, and `admin token create` never returned.
 No attempt now starts after 16 failures. A first fix started none once those from before the first failure had ended, and a fourth tester (a model) showed that a later stalled PUT then blocked the save for 15 s.
+A PUT that stalls just at the 16th failure still does, as a fifth tester (a model) showed with 17 s of refusals. Canceling it would bring back the first bug of this entry.
 
 **Tests.** `TestFailedAttemptDoesNotCancelASlowPut`, `TestSaveBesideAStalledPutFollowsTheEndOfRefusals`, and `TestSaveEndsIfEachPutFailsSlowly` and `TestStalledPutAfterSlowRefusalsDoesNotDelayTheSave`, which failed without their fixes.
