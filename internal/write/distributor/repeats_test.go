@@ -1,8 +1,10 @@
 package distributor
 
 import (
+	"errors"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/push"
 )
 
@@ -19,4 +21,14 @@ func TestOnlyAnActionLineGivesAnEntryAnID(t *testing.T) {
 			t.Errorf("lacksEntryIDs is %t for %q; expected %t", actual, body, expected)
 		}
 	}
+}
+
+func TestDocumentThatBeginsLikeAnActionGivesNoID(t *testing.T) {
+	body := `{"index":{}}` + "\n" + `{"index":{"_id":7},"message":"a"}` + "\n"
+	knownbug.Expect(t, "rsyslog without IDs can lose an equal message between two batches", func() error {
+		if !lacksEntryIDs(&push.Request{Encoding: push.Identity, Body: []byte(body)}) {
+			return errors.New("the request counts as having IDs, so its messages are not compared with the acknowledged ones")
+		}
+		return nil
+	})
 }

@@ -28,6 +28,7 @@ if 256 other such entries lie between them, or if the request is compressed or h
 
 **Its review.** Another tester (a model) showed that a field `_id` in any document turned the second fix off. Only action lines count now (`TestOnlyAnActionLineGivesAnEntryAnID`).
 The tester also showed that a request of over 256 messages leaves those with the newest timestamps in memory, not its last ones. That is unchanged, since the decoded runs do not have
-the order of the request, and the manual now says so. It needs a batch above rsyslog's default size.
+the order of the request, and the manual now says so. It needs a batch above rsyslog's default size. A document that begins like an action still counts as one: a third tester (a model) got 213 of 440 such messages.
+`TestDocumentThatBeginsLikeAnActionGivesNoID` is expected to fail.
 
 **Tests.** `TestEqualRequestsOfRsyslogAreNewEventsOnlyAfterTheirAcknowledgement`, `TestEqualMessagesInDifferentRequestsOfRsyslogAreBothStored`, and `TestRsyslogDeliversABurstOfEqualMessages` with the real program.
