@@ -417,7 +417,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An OTLP resource with many attributes lost its stream labels](bugs/ingestion/otlp-labels-after-many-attributes.md)
 - [An OTLP export with one resource for each record got 413](bugs/ingestion/otlp-resource-for-each-record-got-413.md)
 - [An overloaded cluster accepted more than it could publish](bugs/ingestion/overload-accepted-more-than-it-published.md)
-- [The backlog of an overload drained slowly](bugs/ingestion/overload-backlog-drained-slowly.md)
+- [The backlog of an overload drains slowly (open)](bugs/ingestion/overload-backlog-drained-slowly.md)
 - [The re-execution for timer slack changed more than the slack](bugs/ingestion/re-execution.md)
 - [One rejected push made a node refuse other tenants' bursts](bugs/ingestion/rejected-push-closed-the-burst-window.md)
 - [A rejected event merged the events of different pushes](bugs/ingestion/rejected-time-made-a-clock-fine.md)

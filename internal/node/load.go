@@ -54,9 +54,6 @@ func (s *services) runLoadMonitor(ctx context.Context) error {
 // updateBackpressure tells the distributor how busy the node is, and how far its replicas are behind, until ctx ends.
 func (s *services) updateBackpressure(ctx context.Context) error {
 	for s.ingester != nil && wait.Sleep(ctx, admission.UpdateInterval) {
-		if !s.ingester.IsReady() {
-			continue // The backlog that the replicas copy after a start would count as an overload.
-		}
 		saturation, searchShare := s.loadMonitor.GetSaturation()
 		load := admission.Load{
 			Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation(),
@@ -66,9 +63,6 @@ func (s *services) updateBackpressure(ctx context.Context) error {
 		s.scheduler.SetLaggingTenants(laggingTenants)
 		for tenant := range laggingTenants {
 			s.admission.ReportLag(tenant)
-		}
-		for tenant, hasOwnLimit := range s.distributor.Backpressure.ListLargeBacklogs(load.CoreCount) {
-			s.admission.SharePushLimit(tenant, hasOwnLimit, s.distributor.Backpressure.AdoptLimit)
 		}
 	}
 	return nil

@@ -47,7 +47,7 @@ type Controller struct {
 // NewController returns a controller that owns all tenants.
 func NewController() *Controller {
 	c := &Controller{
-		id: rand.Uint64(), windows: windowTable{windows: map[windowKey]*window{}, lagTimes: map[string]time.Time{}, pushLimitTimes: map[string]time.Time{}},
+		id: rand.Uint64(), windows: windowTable{windows: map[windowKey]*window{}, lagTimes: map[string]time.Time{}},
 		hasLagFeature: func() bool { return true }, refusalTimes: map[windowKey]time.Time{},
 	}
 	c.sendUpdate = func(_ context.Context, update leaseUpdate) error { return c.windows.applyUpdate(update) }
@@ -81,23 +81,6 @@ func (c *Controller) ReportLag(tenant string) {
 	if c.hasLagFeature() {
 		go func() { _ = c.notifyOwner(leaseUpdate{Window: windowKey{Tenant: tenant}, Event: eventLag}) }() // No owner refuses it.
 	}
-}
-
-// SharePushLimit tells the owner of tenant that this node has started to limit the tenant's pushes, if hasOwnLimit is set. Otherwise it
-// calls adoptLimit if another node has said so within lagTimeout. It does not block.
-func (c *Controller) SharePushLimit(tenant string, hasOwnLimit bool, adoptLimit func(tenant string)) {
-	if !c.hasLagFeature() {
-		return
-	}
-	update := leaseUpdate{Window: windowKey{Tenant: tenant}, Event: eventCheckPushLimit}
-	if hasOwnLimit {
-		update.Event = eventPushLimit
-	}
-	go func() {
-		if c.notifyOwner(update) != nil {
-			adoptLimit(tenant)
-		}
-	}()
 }
 
 // acquireLease holds a lease until release is called or ctx ends, or else calls refuse.

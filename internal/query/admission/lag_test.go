@@ -66,36 +66,12 @@ func TestLagAndWideClassRequireTheirFeature(t *testing.T) {
 		controller := NewController()
 		controller.hasLagFeature = func() bool { return false }
 		controller.sendUpdate = func(_ context.Context, update leaseUpdate) error {
-			if update.Event >= eventLag || update.Window.Class == classWide {
+			if update.Event == eventLag || update.Window.Class == classWide {
 				t.Errorf("the update %+v was sent without lagFeature", update)
 			}
 			return nil
 		}
 		controller.ReportLag("busy")
-		controller.SharePushLimit("busy", true, nil)
-		controller.SharePushLimit("busy", false, nil)
 		countAdmitted(t, controller, "busy", 1, time.Hour, 0)
-	})
-}
-
-func TestPushLimitIsSharedForItsTenantUntilItExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller := NewController()
-		sharePushLimit := func(tenant string, hasOwnLimit bool) (isAdopted bool) {
-			controller.SharePushLimit(tenant, hasOwnLimit, func(string) { isAdopted = true })
-			synctest.Wait()
-			return isAdopted
-		}
-		controller.ReportLag("busy")
-		if sharePushLimit("busy", false) || sharePushLimit("busy", true) {
-			t.Error("a limit was adopted before another node had started one")
-		}
-		if !sharePushLimit("busy", false) || sharePushLimit("other", false) {
-			t.Error("expected the adoption of a limit for only the busy tenant")
-		}
-		time.Sleep(lagTimeout)
-		if sharePushLimit("busy", false) {
-			t.Error("a limit was adopted after lagTimeout")
-		}
 	})
 }

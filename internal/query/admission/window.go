@@ -57,10 +57,6 @@ const (
 	eventRelease
 	// eventLag has no lease. It says that the tenant's publishing lacks CPU time, and requires lagFeature.
 	eventLag
-	// eventPushLimit says that the sender limits the tenant's pushes. eventCheckPushLimit is refused for lagTimeout after one. Both are
-	// otherwise like eventLag.
-	eventPushLimit
-	eventCheckPushLimit
 )
 
 // leaseUpdate is the message from a query's coordinator to its tenant's owner.
@@ -187,8 +183,8 @@ type windowTable struct {
 	mutex     sync.Mutex
 	windows   map[windowKey]*window
 	lastSweep time.Time
-	// lagTimes holds the time of each tenant's last eventLag, and pushLimitTimes that of its last eventPushLimit.
-	lagTimes, pushLimitTimes map[string]time.Time
+	// lagTimes holds the time of each tenant's last eventLag.
+	lagTimes map[string]time.Time
 }
 
 func (t *windowTable) applyUpdate(update leaseUpdate) error {
@@ -198,19 +194,9 @@ func (t *windowTable) applyUpdate(update leaseUpdate) error {
 	if now.Sub(t.lastSweep) >= renewalInterval {
 		t.removeExpiredLeases(now)
 	}
-	switch tenant := update.Window.Tenant; update.Event {
-	case eventLag:
-		t.lagTimes[tenant] = now
+	if update.Event == eventLag {
+		t.lagTimes[update.Window.Tenant] = now
 		return nil
-	case eventPushLimit:
-		t.pushLimitTimes[tenant] = now
-		return nil
-	case eventCheckPushLimit:
-		if _, isLimited := t.pushLimitTimes[tenant]; isLimited {
-			return status.Errorf(status.RateLimited, "a node limits the pushes of tenant %s", tenant)
-		}
-		return nil
-	case eventAcquire, eventRenew, eventRelease:
 	}
 	current := t.windows[update.Window]
 	if current == nil {
@@ -246,9 +232,7 @@ func (t *windowTable) selectPolicy(update leaseUpdate) limitPolicy {
 
 func (t *windowTable) removeExpiredLeases(now time.Time) {
 	t.lastSweep = now
-	isExpired := func(_ string, eventTime time.Time) bool { return now.Sub(eventTime) >= lagTimeout }
-	maps.DeleteFunc(t.lagTimes, isExpired)
-	maps.DeleteFunc(t.pushLimitTimes, isExpired)
+	maps.DeleteFunc(t.lagTimes, func(_ string, lagTime time.Time) bool { return now.Sub(lagTime) >= lagTimeout })
 	for key, current := range t.windows {
 		maps.DeleteFunc(current.leases, func(_ uint64, held lease) bool { return now.Sub(held.renewalTime) >= leaseTimeout })
 		if len(current.leases) == 0 && now.Sub(current.refusalTime) >= recoveryTime {

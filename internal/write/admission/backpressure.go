@@ -25,24 +25,14 @@ const (
 	// minBacklogBytesPerCore is twice the size at which a round starts.
 	minBacklogBytesPerCore = 256 << 20
 
-	// A limit starts only if the backlog exceeds both maxGrowthFactor times tenantBacklog.explainedBytes, and twice the most that was
-	// published in drainSampleCount samples of the last historySampleCount, which reach back to the time before a fault. The latter
-	// size is kept between minOnsetBytesPerCore and maxOnsetBytesPerCore.
-	maxGrowthFactor      = 2.5
-	drainSampleCount     = int(15 * time.Second / UpdateInterval)
-	historySampleCount   = int(time.Minute / UpdateInterval)
-	minOnsetBytesPerCore = 512 << 20
-	maxOnsetBytesPerCore = 2 << 30
-	// The target of a limit is what is published in maxRoundInterval, as the mean of targetIntervalCount such intervals.
-	targetIntervalCount = 3
+	// minRefusalBytesPerCore leaves room for the backlog of a node's failure beside searches.
+	minRefusalBytesPerCore = 1 << 30
 
 	// A tenant lags from minLaggingFullness of its bound, so that its searches yield long before its pushes are refused.
 	minLaggingFullness = 0.75
-	// A limit ends once it refuses for under minRefusalTimeShare of the time: the rounds of a burst that barely fits exceed the target
-	// too. It also ends within its target, after limitTimeout without saturation by writes.
-	minRefusalTimeShare = 1.0 / 3
-	limitTimeout        = 2 * maxRoundInterval
-	maxRoundInterval    = 10 * time.Second
+	// Within the refusal threshold, a limit ends once the backlog has been below half of its bound for maxRoundInterval, or writes
+	// have not saturated the node for twice as long.
+	maxRoundInterval = 10 * time.Second
 
 	// UpdateInterval is the time between two calls of Backpressure.Update.
 	UpdateInterval = 500 * time.Millisecond
@@ -81,70 +71,32 @@ func (l Load) getHeadroom() float64 {
 // more than arrives meanwhile, so the backlog never doubles. A tenant's bound is therefore twice its backlog when the node last had
 // CPU time to spare. Near that bound, the tenant is reported as lagging, which slows and limits its costly searches.
 //
-// Refusing a burst that fits is worse than a large backlog, so a limit needs more evidence. The backlog must have outgrown its
-// explained size while writes saturated the node, and be too large to drain in 30 s. The limit then holds it at a lower
-// target, which follows the measured rate of publishing. The admitted rate falls from the whole burst at the target to the baseline at
-// twice the target.
-//
-// Each node of a shard finds that evidence at another time, and one node's refusals are only a part of the burst. The nodes therefore
-// share the start of a limit, through ListLargeBacklogs and AdoptLimit. Each ends its limit by itself.
+// Refusing a burst that fits is worse than a large backlog, so pushes are refused only above a threshold of at least twice the bound.
+// What accumulates while writes do not saturate the node, as in a stall beside searches, raises that threshold. The admitted rate falls
+// from the whole burst at the threshold to the baseline at twice the threshold. Nothing is refused below it, so ordinary rounds do not
+// prolong the refusals.
 type Backpressure struct {
-	mutex sync.Mutex
-	// resumeTime is the end of the last pause of the process. The replicas then copy the backlog of their peers.
-	updateTime, resumeTime time.Time
+	mutex      sync.Mutex
+	updateTime time.Time
 	// busyTime is the time of the last update without spareHeadroom, and overloadTime that of the last at which writes saturated the node.
 	busyTime, overloadTime time.Time
 	// samples holds the results of the last calls of Load.ReadBacklogs, oldest first.
-	samples [historySampleCount]map[string]int64
+	samples [peakSampleCount + onsetSampleCount - 1]map[string]int64
 	tenants map[string]*tenantBacklog
 }
 
 type tenantBacklog struct {
 	startTime time.Time
-	// maxBytes is the bound of the backlog.
-	maxBytes int64
-	// explainedBytes is the backlog's usual size, plus its growth while writes did not saturate the node, as in a stall, or just after a pause.
-	explainedBytes int64
-	// isAdopted is set if another node has started the limit.
-	isLimited, isAdopted bool
-	// refusalSample is 1 if AdmitPush has refused a push since the last Update. refusalTimeShare is its moving average, and is 1 at the
-	// start of a limit. A share of the pushes would be low for clients that back off.
-	refusalSample, refusalTimeShare float64
+	// maxBytes is the bound of the backlog, and halfExceededTime when the backlog last exceeded half of it.
+	maxBytes         int64
+	halfExceededTime time.Time
+	// refusalBytes is the refusal threshold. belowThresholdTime is when the backlog was last within it.
+	refusalBytes       int64
+	belowThresholdTime time.Time
+	// isLimited is set once an overload has kept the backlog above refusalBytes for maxRoundInterval. refusalBytes is then fixed.
+	isLimited bool
 	// maxMultiple is the limit in multiples of the baseline.
 	maxMultiple float64
-}
-
-// estimatePublishedBytes sums the decreases of the backlog of tenant in samples. A size of 0 is a missing sample.
-func estimatePublishedBytes(samples []map[string]int64, tenant string) (publishedBytes int64) {
-	var previousSize, growth int64
-	for _, sample := range samples {
-		size := sample[tenant]
-		if size > 0 && size < previousSize {
-			// About as much has arrived as before the previous sample.
-			publishedBytes += previousSize - size + growth
-			growth = 0
-		} else if size > 0 && previousSize > 0 {
-			growth = size - previousSize
-		}
-		previousSize = cmp.Or(size, previousSize)
-	}
-	return publishedBytes
-}
-
-// getOnsetBytes returns the size of the backlog of tenant above which a limit starts. It requires b.mutex.
-func (b *Backpressure) getOnsetBytes(tenant string, coreCount int) int64 {
-	var publishedBytes int64
-	for start := range historySampleCount - drainSampleCount {
-		publishedBytes = max(publishedBytes, estimatePublishedBytes(b.samples[start:start+drainSampleCount+1], tenant))
-	}
-	drainableBytes := min(max(2*publishedBytes, minOnsetBytesPerCore*int64(coreCount)), maxOnsetBytesPerCore*int64(coreCount))
-	return max(drainableBytes, int64(maxGrowthFactor*float64(b.tenants[tenant].explainedBytes)))
-}
-
-// getTargetBytes returns the size of the backlog of tenant up to which a limit refuses nothing. It requires b.mutex.
-func (b *Backpressure) getTargetBytes(tenant string, coreCount int) int64 {
-	publishedBytes := estimatePublishedBytes(b.samples[historySampleCount-targetIntervalCount*peakSampleCount:], tenant)
-	return max(publishedBytes/targetIntervalCount, minBacklogBytesPerCore*int64(coreCount))
 }
 
 // Update adjusts the limits. It returns the lagging tenants, whose searches must yield to their publishing.
@@ -159,9 +111,6 @@ func (b *Backpressure) Update(load Load) (laggingTenants map[string]bool) {
 	if now.Sub(b.updateTime) > maxUpdateGap {
 		b.tenants = map[string]*tenantBacklog{}
 		clear(b.samples[:])
-		if !b.updateTime.IsZero() {
-			b.resumeTime = now
-		}
 	}
 	b.updateTime = now
 	if headroom < spareHeadroom {
@@ -174,48 +123,46 @@ func (b *Backpressure) Update(load Load) (laggingTenants map[string]bool) {
 	for tenant, size := range sizes {
 		if b.tenants[tenant] == nil && headroom < 0 {
 			var peakBytes int64
-			for _, sample := range b.samples[historySampleCount+1-onsetSampleCount-peakSampleCount:][:peakSampleCount] {
+			for _, sample := range b.samples[:peakSampleCount] {
 				peakBytes = max(peakBytes, sample[tenant])
 			}
-			// After missing samples, as in an outage of the bucket, the earlier ones say nothing about the present backlog.
-			if b.samples[historySampleCount-onsetSampleCount][tenant] == 0 {
-				peakBytes = max(peakBytes, size)
-			}
-			maxBytes := max(2*peakBytes, minBacklogBytesPerCore*int64(load.CoreCount))
-			b.tenants[tenant] = &tenantBacklog{startTime: now, maxBytes: maxBytes, explainedBytes: peakBytes, refusalTimeShare: 1}
+			maxBytes := max(2*cmp.Or(peakBytes, size), minBacklogBytesPerCore*int64(load.CoreCount))
+			refusalBytes := max(2*maxBytes, minRefusalBytesPerCore*int64(load.CoreCount))
+			b.tenants[tenant] = &tenantBacklog{startTime: now, maxBytes: maxBytes, refusalBytes: refusalBytes, belowThresholdTime: now}
 		}
 	}
-	previousSizes := b.samples[historySampleCount-1]
 	copy(b.samples[:], b.samples[1:])
-	b.samples[historySampleCount-1] = sizes
+	b.samples[len(b.samples)-1] = sizes
 	laggingTenants = map[string]bool{}
 	for tenant, backlog := range b.tenants {
-		size, previousSize := sizes[tenant], previousSizes[tenant]
-		fullness := float64(size) / float64(backlog.maxBytes)
-		targetBytes := b.getTargetBytes(tenant, load.CoreCount)
-		if !isOverloaded || now.Sub(b.resumeTime) < maxRoundInterval {
-			backlog.explainedBytes = max(backlog.explainedBytes, min(backlog.explainedBytes+size-previousSize, size))
+		fullness := float64(sizes[tenant]) / float64(backlog.maxBytes)
+		if fullness > 0.5 {
+			backlog.halfExceededTime = now
+		}
+		// The CPU use also dips between the rounds of an overload, so nothing raises or ends a threshold that the backlog exceeds.
+		isWithinThreshold := sizes[tenant] <= backlog.refusalBytes
+		if isWithinThreshold {
+			backlog.belowThresholdTime = now
 		}
 		// A bound that ends beside a backlog of over half of it is followed by a higher one.
 		hasEnded := now.Sub(b.busyTime) >= minSpareTime || fullness == 0 || fullness <= 0.5 && headroom >= spareHeadroom
 		if backlog.isLimited {
-			backlog.refusalTimeShare += (backlog.refusalSample - backlog.refusalTimeShare) / float64(drainSampleCount)
-			// The CPU use also dips between the rounds of an overload, so that alone ends no limit.
-			hasEnded = backlog.refusalTimeShare < minRefusalTimeShare && size <= 2*targetBytes || size <= targetBytes && now.Sub(b.overloadTime) >= limitTimeout
+			hasEnded = max(now.Sub(backlog.halfExceededTime), now.Sub(b.overloadTime)/2) >= maxRoundInterval
 		}
-		if hasEnded {
+		if hasEnded && isWithinThreshold {
 			delete(b.tenants, tenant)
 			continue
 		}
-		backlog.maxMultiple, backlog.refusalSample = math.Inf(1), 0
+		backlog.maxMultiple = math.Inf(1)
+		if isWithinThreshold && !backlog.isLimited && now.Sub(b.overloadTime) >= minSpareTime {
+			backlog.refusalBytes = max(backlog.refusalBytes, 2*sizes[tenant])
+		}
 		if max(load.Saturation, load.PeerSaturation) <= minLaggingSaturation || now.Sub(backlog.startTime) < minSaturatedTime {
 			continue
 		}
-		if !backlog.isLimited && isOverloaded && now.Sub(backlog.startTime) >= maxRoundInterval {
-			backlog.isLimited = size > b.getOnsetBytes(tenant, load.CoreCount)
-		}
-		if backlog.isLimited && size > targetBytes {
-			backlog.maxMultiple = max((2-float64(size)/float64(targetBytes))*BurstFactor, baselineRefillFactor)
+		backlog.isLimited = backlog.isLimited || isOverloaded && now.Sub(backlog.belowThresholdTime) >= maxRoundInterval
+		if backlog.isLimited && !isWithinThreshold {
+			backlog.maxMultiple = max((2-float64(sizes[tenant])/float64(backlog.refusalBytes))*BurstFactor, baselineRefillFactor)
 		}
 		if backlog.isLimited || fullness > minLaggingFullness {
 			laggingTenants[tenant] = true
@@ -224,38 +171,10 @@ func (b *Backpressure) Update(load Load) (laggingTenants map[string]bool) {
 	return laggingTenants
 }
 
-// ListLargeBacklogs returns the tenants whose backlogs exceeded their targets at the last Update. An element is true if this node has
-// started a limit. An adopted limit is not passed on, or two nodes could keep restarting each other's.
-func (b *Backpressure) ListLargeBacklogs(coreCount int) map[string]bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	hasOwnLimit := map[string]bool{}
-	for tenant, size := range b.samples[historySampleCount-1] {
-		if size > b.getTargetBytes(tenant, coreCount) {
-			backlog := b.tenants[tenant]
-			hasOwnLimit[tenant] = backlog != nil && backlog.isLimited && !backlog.isAdopted
-		}
-	}
-	return hasOwnLimit
-}
-
-// AdoptLimit starts a limit, from the next Update, for a tenant of ListLargeBacklogs that another node limits.
-func (b *Backpressure) AdoptLimit(tenant string) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if backlog := b.tenants[tenant]; backlog == nil || !backlog.isLimited {
-		b.tenants[tenant] = &tenantBacklog{isLimited: true, isAdopted: true, refusalTimeShare: 1, maxMultiple: math.Inf(1)}
-	}
-}
-
 // AdmitPush takes the cluster-wide admitted rate of tenant, and reports whether that is within its limit.
 func (b *Backpressure) AdmitPush(tenant string, baselineMultiple float64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	backlog := b.tenants[tenant]
-	if backlog == nil || baselineMultiple <= backlog.maxMultiple {
-		return true
-	}
-	backlog.refusalSample = 1
-	return false
+	return backlog == nil || baselineMultiple <= backlog.maxMultiple
 }

@@ -24,7 +24,7 @@ limit after 70 s. The final code kept the backlog between 3.4 and 4.7 GiB for th
 accepted, and recovers to a rate above the baseline. No test covers the dips of the two drafts.
 
 **Cost.** The backlog of an overload is larger, and takes longer to drain. Three assertions were relaxed for that. The two on the largest backlog allow 2.5 GiB instead of 1 and 1.2 GiB.
-The one on a drained backlog 30 s after the burst now applies later, and its strict form became an expected failure.
+The one on a drained backlog 30 s after the burst now applies later, and its strict form is in the expected failure below.
 Searches of the burst's last minute took up to 9 s after the stall of 15 s.
 
 A deep overload is much worse for the bursting tenant's searches. These are single runs of `overload-3x --scale 0.5 --rate 36000 --incident-rate 0.5`:
@@ -41,7 +41,9 @@ The raw backlog peaked at 2.4 GiB, refusals of pushes ended within 10 s of the b
 
 **Open.**
 
-- The slow recovery [was fixed by a lower target](overload-backlog-drained-slowly.md), which replaced this threshold.
+- The model's node at 3 times its capacity needs about 50 s for one round, so its backlog outlasts the burst by over 30 s. With a draft, it also refused 3% of a rate of twice
+  the baseline in the following minute. `TestDeepOverloadOfASlowNodeEndsWithinThirtySeconds` is expected to fail. A limit that follows the measured rate of publishing was not tried.
+- After 1.5 times the capacity, a rate of 88% of the accepted one got 4 refusals past 30 s in 1 of 20 runs of the model. The regular test recovers to 70% of it.
 - Dips of the CPU use can still raise the threshold while the backlog is below it, so a slight overload may be limited late.
 
 The tester's two leads were confirmed by reading the code, and neither was run or changed:

@@ -21,7 +21,7 @@ The last two use values of the lease message that need cluster version 2. [The d
 or the latency of refusals. Also `TestFloodOfItsOwnSearchesLeavesTheBacklogOfABurstBounded`, `TestOnlyTheCostlySearchesOfALaggingTenantYieldToRounds`,
 `TestLaggingTenantGetsFewScansBesideALateOne` and `TestLateQueriesOfLongRangesRefuseNoSearchForNewLines`.
 
-**Cost.** An overload refuses lines that it used to accept and publish late. It also [refused bursts that fit](backlog-limit-refused-bursts-that-fit.md), so [the limit was redesigned](overload-backlog-drained-slowly.md).
+**Cost.** An overload refuses lines that it used to accept and publish late. It also [refused bursts that fit](backlog-limit-refused-bursts-that-fit.md), so refusals now start at a higher threshold.
 
 **Open.** Searches keep a share of the CPU time, so a flood of them can cause the refusal of a burst that fits alone, and delay its new lines by over 5 s.
 `TestFloodOfSearchesRefusesNoBurstThatFitsAlone` is expected to fail. In the model, another tenant's flood let the backlog reach 2.4 GB before the limit began. KB72 to KB80 were not run again.

@@ -1,10 +1,12 @@
-# The backlog of an overload drained slowly
+# The backlog of an overload drains slowly (open)
 
 **Found by** a developer (a model), in `overload-3x`. It was the cost of [a higher threshold of refusals](backlog-limit-refused-bursts-that-fit.md).
 
 **How it showed.** With a burst of 60 s, the raw backlog on a node reached 2 GiB, 10 of 110 probes of the burst failed, and half of its scans still failed 30 to 40 s after it.
 
-| Cause | Fix |
+## A reverted fix, 1a03d30c
+
+| Cause | Change |
 | --- | --- |
 | One size both started the limit and was its target, so the backlog stayed above 1 GiB | The target is what is published in 10 s, and at least 256 MiB for each core |
 | That size ignored the speed of the cluster. Any dip of the CPU use raised it to twice the whole backlog | A limit starts above both what was recently published in 30 s, and 2.5 times the explained size. A dip adds only the growth during it |
@@ -20,9 +22,7 @@ The published bytes are estimated from the decreases of the backlog. A limit end
 - Without sharing, one of three real nodes limited a burst of 195 MB/s. The backlog reached 3.8 GiB, and refusals of 110 MB/s went on for 45 s after it.
 - A limit that ended only within its target refused 3% of those 110 MB/s from 30 s after the overload.
 
-## Measurements
-
-These are single, shortened runs of the final code on 9 CPUs of a shared machine, with a load average of up to 67. Every answer was right. No push of a tenant within its
+These are single, shortened runs of that commit on 9 CPUs of a shared machine, with a load average of up to 67. Every answer was right. No push of a tenant within its
 baseline was refused, and no probe failed. Each run also had `--verify-lines 2000 --by-window --retry-timeout 10s`, and its data in memory.
 
 | `ringlog-bench --scenario` | Refused pushes; p99 | Slowest probe: burst, others | The burst's incident searches |
@@ -38,21 +38,14 @@ baseline was refused, and no probe failed. Each run also had `--verify-lines 200
 In both overloads, refusals of pushes began 10 to 20 s into the burst, and ended within 10 s after it. A node stored at most 276 and 372 MiB of records, in samples 5 s apart.
 The tester's scripts V1 to V4, and V2 with a stall of 15 s, got no 429 for a push. Neither did V1, V2 and V4 at 80 to 90 MB/s with a draft.
 
-**Tests.** `TestBacklogOfAnOverloadDrainsWithinThirtySeconds` failed before, as did `TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds` with its new recovery to twice the baseline.
-`TestLimitEndsOnceOnlyThePeaksOfRoundsExceedItsTarget` and `TestBacklogThatAppearsAfterAPauseOrAnOutageStartsNoLimit` fail without their rules.
-`TestAdoptedLimitRefusesTheExcessOfALargeBacklogAndIsNotPassedOn` and `TestPushLimitIsSharedForItsTenantUntilItExpires` cover the sharing, but not the node's wiring.
+**Why it was reverted.** An independent tester (a model) ran three nodes of one CPU each. If all had half of their CPU time for the first 15 s of a burst of 9 times the baseline, it refused 16 to 19% of the pushes
+in three runs, also after the slowdown. The earlier code refused none in two. A new burst has little history of publishing, so the limit began at a small backlog. It also refused about twice as much after
+short spikes. Refusing a burst that fits is worse than a slow recovery. An untried lead is to require the excess for 10 s, over complete rounds.
 
-Two of the three relaxed assertions are restored: the drained backlog after 30 s, and the largest backlog of 1.2 GiB. The one beside a flood of searches stays at 2.5 GiB, because a
-slight overload is limited only from 2 GiB. For the same reason, the expected failure `TestFloodOfSearchesRefusesNoBurstThatFitsAlone` runs for 4 virtual minutes instead of 2.
+## Also open
 
-**Cost.** An overload is refused sooner, and down to about the baseline for 10 to 30 s while its first backlog drains. One node's wrong verdict now applies to the whole shard.
-
-**Open.**
-
-- **An overload with idle intervals is not limited.** Three nodes of a whole core got about 150 MB/s for 60 s and then 110 MB/s, and refused nothing in three runs. The traced one reached
-  a backlog of 6.5 GiB, since 2 s of spare CPU time between rounds renew the explained size. Probes took under 2 s. The earlier code renewed its threshold in the same way, but was not run.
-  At about 175 MB/s, drafts did limit. `TestOverloadWithIdleIntervalsBetweenRoundsIsLimited` is expected to fail. A rule on the growth of the troughs over a minute was not tried.
-- In `overload-1.5x`, 2 of 169 probes of the burst took 5.8 and 6.4 s, just after it. The nodes stayed at 97% of their CPU time until the end of that run.
-- Both overloads miss the bench's stricter targets. Their goodput fell to 78% and 63% of its peak, and other tenants' pushes took up to 368 ms at p99, and their searches 1.4 s.
-- A failing publisher still lifts a node's limits. Omitting only its partition would make the partition's return look like an overload.
-- A large tenant within its baseline can still be marked as lagging. A node that receives none of its pushes does not know its rate.
+- With 1a03d30c, an overload with 2 s of spare CPU time between rounds was never limited, and reached a backlog of 6.5 GiB. The present code renews its threshold in the same way, but was not run on that case.
+- After a spike of 18 s beside another tenant's searches, 11% of a burst that fits were refused, also 72 s later.
+- With a dead node, a tenant at 1.6 times its baseline had 24% of its pushes refused, while another was admitted at about 5 times. Each limit depends only on that tenant's backlog.
+- A failing publisher lifts a node's limits. Omitting only its partition would make the partition's return look like an overload.
+- A large tenant within its baseline can be marked as lagging. A node that receives none of its pushes does not know its rate.
