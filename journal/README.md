@@ -526,6 +526,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A backward query for a few lines got 400 after a client resent a push](bugs/queries/small-result-refused-after-a-resend.md)
 - [A stalled read of the WAL blocked a tenant's queries](bugs/queries/stalled-wal-read-blocked-a-tenant.md)
 - [Queries waited for a stalled node until their timeout](bugs/queries/stalled-worker-without-hedges.md)
+- [A starting zone fails queries of the other zones (open)](bugs/queries/starting-zone-fails-queries.md)
 - [Statistics and volumes counted every stored copy](bugs/queries/statistics-counted-copies.md)
 - [Statistics and volumes counted entries twice after a replan](bugs/queries/statistics-counted-twice-after-replan.md)
 - [A coordinator decoded all large replies at once](bugs/queries/task-replies-decoded-at-once.md)

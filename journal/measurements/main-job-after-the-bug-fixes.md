@@ -54,3 +54,14 @@ The same command at 0e4ee32e. The host withheld at most 6 s from a run.
 | Violations, and lines missing of 4,692,120 | None | None |
 
 No cost in CPU time shows. The bucket reads are about half as large again; the cause was not isolated.
+
+## With all fixes
+
+The same command at 21adf963, after which only tests and documents have changed. The host withheld at most 49 s from a run.
+
+| | b4d8a7ee | 21adf963 |
+| --- | --- | --- |
+| Lines per CPU-second | 14,783; 14,572; 15,035 | 15,506; 15,159; 14,721 |
+| Bytes read from the bucket per line | 80; 80; 81 | 129; 118; 127 |
+| Bucket requests | 2,059; 2,121; 2,384 | 2,261; 1,958; 2,510 |
+| Violations, missed targets, and lines missing of 4,692,120 | None | None |

@@ -20,3 +20,6 @@ can repeat lines of both, and their verification reports that unless it ends bef
 
 **A changed test.** A count no longer takes an origin up to `model.LevelCount` for the hash of one push. `TestCountComparesAPushWholeIfItsRecordsAlternateBetweenPartitions`
 had used the origin 1 for such a hash, and failed. It now uses a large one, with the same limit. A resent push with fine timestamps and explicit levels is thus compared entry by entry, like one without levels.
+
+**Further costs**, measured by independent testers (models). Repeating an import of 40 ties with 250 alternating levels takes 10,000 pushes and 24 s, instead of 40 and 0.7 s. A count of 500,000 lines
+of one timestamp with 199 level changes, sent 8 times, times out instead of taking 1 to 4 s. Two imports with disjoint filters can store a tie in another order, which only the verification of a later import reports.

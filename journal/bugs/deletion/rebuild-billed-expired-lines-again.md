@@ -10,7 +10,8 @@ the settings may not select the expired lines.
 **Fix.** The growth also begins after the expiries that the manifest records. On real processes, the bill was exact with and without the sample (one run each).
 
 **Cost.** One more read of the manifest in the first measurement after a rebuild. The record does not distinguish lost objects from expired lines, so for a tenant with an expiry,
-the growth also begins after its lost objects. That can omit lines, and the row is `stale`.
+the growth also begins after its lost objects. That can omit lines, and the row is `stale`. A second tester (a model) lost one small object of the current day, so that the measurement before the rebuild
+failed: 100 of 10,002,100 bytes were billed, where `b4d8a7ee` billed nearly all. The fix stays, since an overcharge is worse. A lead is to record the highest expired timestamp by itself.
 
 **Remains.** The lines count again if the manifest has no record of their expiry; `docs/usage.md` lists those cases.
 
