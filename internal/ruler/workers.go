@@ -45,8 +45,14 @@ func (p *workerPool) runWorker(ctx context.Context, id workerID, signal wait.Sig
 	var logTime time.Time
 	for ctx.Err() == nil {
 		delay, err := step(ctx)
+		if errors.Is(err, errNotEvaluating) {
+			// A new state may show that this node is current again. If it were stored long before it is sent, a successor could
+			// send and resolve its alerts meanwhile, and this node would replay them.
+			wait.SleepInterruptibly(ctx, backoff.NextWithJitter(), signal)
+			continue
+		}
 		if err != nil {
-			if ctx.Err() == nil && !errors.Is(err, errNotEvaluating) && time.Since(logTime) >= resendInterval {
+			if ctx.Err() == nil && time.Since(logTime) >= resendInterval {
 				p.logger.Warn("cannot deliver or store the result of a rule", "operation", id.operation, "error", err)
 				logTime = time.Now()
 			}
