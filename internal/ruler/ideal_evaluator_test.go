@@ -195,7 +195,7 @@ func (c *testCluster) runRandomLatencies(random *rand.Rand) (editTimes []time.Ti
 // checkNotifications compares what the Alertmanager without faults has received with the ideal evaluator.
 func (c *testCluster) checkNotifications(condition *podCondition, pod string, endTime time.Time) {
 	received := slices.DeleteFunc(c.listNotifications("first.invalid"), func(item receivedNotification) bool { return item.Labels["pod"] != pod })
-	var resolutionTime time.Time
+	var resolutionTime, latestStartTime time.Time
 	for _, item := range received {
 		switch {
 		case !item.isFiring() && condition.isFiring(pod, item.EndsAt):
@@ -204,7 +204,13 @@ func (c *testCluster) checkNotifications(condition *podCondition, pod string, en
 			c.t.Fatalf("pod %s fires before `for`: %+v", pod, item)
 		case item.isFiring() && item.StartsAt.Before(resolutionTime):
 			c.t.Fatalf("pod %s fires again after its resolution at %s: %+v", pod, resolutionTime, item)
-		case !item.isFiring() && item.EndsAt.After(resolutionTime):
+		case item.isFiring():
+			latestStartTime = item.StartsAt
+		case item.StartsAt.After(latestStartTime):
+			// Alertmanager ignores the resolution of an alert that it has not received, so a replay of that alert is its first firing.
+			// No earlier alert may follow.
+			resolutionTime = slices.MaxFunc([]time.Time{resolutionTime, item.StartsAt}, time.Time.Compare)
+		case item.EndsAt.After(resolutionTime):
 			resolutionTime = item.EndsAt
 		}
 	}

@@ -291,6 +291,25 @@ func TestCopiedResolutionReplacesThatOfAnEarlierAlertWithItsLabels(t *testing.T)
 	require.Equal(t, now, runner.state.resolutions["labels"].EndsAt)
 }
 
+// A returning node would otherwise send the resolution first, and leave the replay to the node that it replaces.
+func TestReturningEvaluatorReplaysAnAlertThatACurrentCopyShowsAsUnsent(t *testing.T) {
+	for _, hasOwnResolution := range []bool{false, true} {
+		for _, needsReplay := range []bool{false, true} {
+			runner, now := newTestEvaluator(t).newRunner(), time.Now()
+			item := resolution{notification: notification{StartsAt: now.Add(-time.Second), EndsAt: now}, expiresAt: now.Add(time.Hour)}
+			runner.state.time, runner.state.predecessorTime = now, now
+			if hasOwnResolution {
+				runner.state.resolutions = map[string]resolution{"labels": item}
+			}
+			item.NeedsReplay = needsReplay
+			runner.adoptResolutions(&groupCopy{Resolutions: map[string]resolution{"labels": item}})
+			for _, isCopyCurrent := range []bool{false, true} {
+				require.Equal(t, needsReplay && isCopyCurrent, runner.state.resolutions["labels"].isUnsent(now, now, time.Time{}, isCopyCurrent))
+			}
+		}
+	}
+}
+
 // The alerts each fire in one evaluation, at every time around the handback.
 func TestShortAlertsAroundAHandbackInAnOutageAreSentAsFiring(t *testing.T) {
 	for offset := time.Duration(0); offset < 3*testInterval; offset += 1100 * time.Millisecond {

@@ -16,3 +16,7 @@ Seed 139 showed another fault: a node's resolution of an earlier alert hid the c
 [A few of those had fired](handback-dropped-a-short-alert.md).
 
 **Tests.** Seeds 89 and 359 of `TestThreeRulersAgreeWithAnIdealEvaluatorInOutagesOfTheBucket`, and `TestCopiedResolutionReplacesThatOfAnEarlierAlertWithItsLabels`.
+
+**A remainder, and a changed test.** Seed 89 still failed in 1 to 15% of its runs, also before the later fixes. If the returning node evaluates just before its successor, the copy has no mark yet. It
+then sends the resolution, and the successor the alert and the resolution again. The alert has fired once, which is right, but the test took that for a second firing. The test now counts a resolution only if its alert
+was received as firing. It thus no longer detects the loss of the marks, so `TestReturningEvaluatorReplaysAnAlertThatACurrentCopyShowsAsUnsent` checks those, and fails without them.
