@@ -124,6 +124,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The promises that the documents of b4d8a7ee had dropped](measurements/dropped-promises.md)
 - [An eighth of the production load](measurements/eighth-of-production.md)
 - [Fault runs on real machines](measurements/fault-runs.md)
+- [The promises under faults, on 3 to 150 nodes](measurements/final-promise-check.md)
 - [Fuzzing the parsers](measurements/fuzzing.md)
 - [Incident searches by commit](measurements/incident-searches-by-commit.md)
 - [Ingestion after rounds of records and batching](measurements/ingestion-after-rounds-of-records.md)
@@ -652,6 +653,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An evaluator without the bucket ran old rules](bugs/rules/old-rules-after-handover.md)
 - [A paused erasure removed the rules of the next owner](bugs/rules/paused-erasure-removed-rules.md)
 - [A quick restart of the evaluator dropped short alerts](bugs/rules/quick-restart-dropped-short-alerts.md)
+- [A quick restart can skip the evaluations of a short interval (open)](bugs/rules/quick-restart-skips-evaluations.md)
 - [Secrets of receiver URLs were shown](bugs/rules/receiver-secrets.md)
 - [A group that was created again after a takeover sent no sample until its next interval](bugs/rules/recreated-group-sent-no-sample.md)
 - [A group that was created again skipped `for`](bugs/rules/recreated-group-skipped-for.md)
@@ -662,6 +664,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An evaluator that resumed in an outage of the bucket missed edits](bugs/rules/returning-evaluator-in-an-outage.md)
 - [An evaluator that regained the bucket repeated resolved alerts](bugs/rules/returning-link-repeated-resolved-alerts.md)
 - [Listing rules exceeded the memory limit](bugs/rules/rule-list-memory.md)
+- [A returning evaluator stored its alerts seconds before it sent them](bugs/rules/sender-backoff-outlasted-a-handback.md)
 - [A slow bucket stopped the alerts of a group with a failing rule](bugs/rules/slow-bucket-stopped-alerts.md)
 - [A slow group sent alerts that had already expired](bugs/rules/slow-group-sent-expired-alerts.md)
 - [A slow rule made the other alerts of its group fire before their `for`](bugs/rules/slow-rule-fired-other-alerts.md)
@@ -766,6 +769,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A tail with a level filter omitted a resend](bugs/tail/level-filter-omits-a-resend.md)
 - [A lone tail dropped very wide entries after a pause](bugs/tail/lone-tail-dropped-wide-entries-after-a-pause.md)
 - [A resumed tail omitted lines while nodes kept different times](bugs/tail/nodes-kept-different-times.md)
+- [A tail can send resent lines twice after a pause](bugs/tail/partial-resend-after-a-pause.md)
 - [The replay of many pushes delayed a tail's new lines by a minute](bugs/tail/replay-of-many-pushes-delayed-a-tail.md)
 - [A resumed tail on a slow bucket never got the lines of its outage](bugs/tail/replay-read-one-object-at-a-time.md)
 - [A replay skipped objects that were created after a clock correction](bugs/tail/replay-skips-objects-by-creation.md)

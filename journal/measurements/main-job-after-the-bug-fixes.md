@@ -57,7 +57,7 @@ No cost in CPU time shows. The bucket reads are about half as large again; the c
 
 ## With all fixes
 
-The same command at 21adf963, after which only tests and documents have changed. The host withheld at most 49 s from a run.
+The same command at 21adf963. The host withheld at most 49 s from a run.
 
 | | b4d8a7ee | 21adf963 |
 | --- | --- | --- |

@@ -42,6 +42,20 @@ The tester's scripts V1 to V4, and V2 with a stall of 15 s, got no 429 for a pus
 in three runs, also after the slowdown. The earlier code refused none in two. A new burst has little history of publishing, so the limit began at a small backlog. It also refused about twice as much after
 short spikes. Refusing a burst that fits is worse than a slow recovery. An untried lead is to require the excess for 10 s, over complete rounds.
 
+## After the revert
+
+Single runs of 21adf963 with the flags above, on 9 CPUs beside a cluster of 150 nodes. Every answer was right, and no push of another tenant was refused.
+
+| Scenario | Refused pushes; p99 | Probes: burst; slowest of the others | The burst's incident searches |
+| --- | --- | --- | --- |
+| `overload-3x` | 38,461; 253 ms | **8 of 169 failed**, in its first 30 s; 1.5 s | Most failed, until about 30 s after the burst |
+| `overload-1.5x` | 21,855; 320 ms | At most 4.3 s; 1.4 s | Most failed, **also 40 s after the burst** |
+| `long-burst` | 0 | 0.2 s; 0.4 s | None refused; a p99 of 3.4 s in the last minute |
+| `slow-cpu`, `kill`, `slow-bucket` | 0 | 0.3 s; 0.3 s | None refused |
+| `pause` | 0 | 0.1 s; 5.1 s at the start of the pause | None refused |
+
+The tester's slowdown is at the edge of this code too. It refused 3% in one of three runs, and f9c4ff24, whose limit is the same, 2% in one of two.
+
 ## Also open
 
 - With 1a03d30c, an overload with 2 s of spare CPU time between rounds was never limited, and reached a backlog of 6.5 GiB. The present code renews its threshold in the same way, but was not run on that case.

@@ -44,6 +44,6 @@ each showed 25 to 35 tasks that had not started, while searches got about 0.17 c
 smaller backlog of the new limit they finish as searches instead of scans, and the model's accepted rate fell to 79% of its capacity.
 
 **Tests.** `TestBriefSearchOfALaggingTenantOvertakesTheQueuedTasksOfItsScans` failed before. `TestFloodOfBriefSearchesDoesNotStarveAShortOneOfALaggingTenant` fails without that share.
-Real processes ran it only [together with the new limit](../ingestion/overload-backlog-drained-slowly.md).
+That limit was reverted; [the figures without it](../ingestion/overload-backlog-drained-slowly.md#after-the-revert) still have failed probes at 3 times the capacity.
 
 **Cost.** A lagging tenant's tasks of 2 to 30 ms follow its briefer ones, and its long ones get a fifth less time.
