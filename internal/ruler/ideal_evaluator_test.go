@@ -74,9 +74,12 @@ func TestThreeRulersAgreeWithAnIdealEvaluator(t *testing.T) {
 	compareWithIdealEvaluator(t, 40, (*testCluster).runRandomFaults)
 }
 
+// Depending on the order of goroutines, this seed and pod show the known issue of TestReturningEvaluatorResolvesNoAlertThatNoNodeHasSent.
+const earlyResolutionSeed, earlyResolutionPod = 89, "5"
+
 // In the further seeds, two evaluators have the same unsent alert.
 func TestThreeRulersAgreeWithAnIdealEvaluatorInOutagesOfTheBucket(t *testing.T) {
-	compareWithIdealEvaluator(t, 20, (*testCluster).runRandomFaultsInOutages, 89, 359)
+	compareWithIdealEvaluator(t, 20, (*testCluster).runRandomFaultsInOutages, earlyResolutionSeed, 359)
 }
 
 func TestThreeRulersAgreeWithAnIdealEvaluatorWhileTheBucketIsSlow(t *testing.T) {
@@ -101,7 +104,7 @@ func compareWithIdealEvaluator(t *testing.T, seedCount uint64, runFaults func(*t
 				endTime := time.Now()
 				time.Sleep(time.Minute)
 				for pod := range condition.Load().isPresent {
-					c.checkNotifications(condition.Load(), pod, endTime)
+					c.checkNotifications(condition.Load(), pod, endTime, seed == earlyResolutionSeed && pod == earlyResolutionPod)
 				}
 				c.checkSamples(condition.Load().startTime, endTime, editTimes)
 			})
@@ -192,8 +195,9 @@ func (c *testCluster) runRandomLatencies(random *rand.Rand) (editTimes []time.Ti
 	return editTimes
 }
 
-// checkNotifications compares what the Alertmanager without faults has received with the ideal evaluator.
-func (c *testCluster) checkNotifications(condition *podCondition, pod string, endTime time.Time) {
+// checkNotifications compares what the Alertmanager without faults has received with the ideal evaluator. With allowsEarlyResolution, the
+// first notification of an alert may be its resolution.
+func (c *testCluster) checkNotifications(condition *podCondition, pod string, endTime time.Time, allowsEarlyResolution bool) {
 	received := slices.DeleteFunc(c.listNotifications("first.invalid"), func(item receivedNotification) bool { return item.Labels["pod"] != pod })
 	var resolutionTime, latestStartTime time.Time
 	for _, item := range received {
@@ -206,9 +210,7 @@ func (c *testCluster) checkNotifications(condition *podCondition, pod string, en
 			c.t.Fatalf("pod %s fires again after its resolution at %s: %+v", pod, resolutionTime, item)
 		case item.isFiring():
 			latestStartTime = item.StartsAt
-		case item.StartsAt.After(latestStartTime):
-			// Alertmanager ignores the resolution of an alert that it has not received, so a replay of that alert is its first firing.
-			// No earlier alert may follow.
+		case allowsEarlyResolution && item.StartsAt.After(latestStartTime):
 			resolutionTime = slices.MaxFunc([]time.Time{resolutionTime, item.StartsAt}, time.Time.Compare)
 		case item.EndsAt.After(resolutionTime):
 			resolutionTime = item.EndsAt

@@ -17,6 +17,6 @@ Seed 139 showed another fault: a node's resolution of an earlier alert hid the c
 
 **Tests.** Seeds 89 and 359 of `TestThreeRulersAgreeWithAnIdealEvaluatorInOutagesOfTheBucket`, and `TestCopiedResolutionReplacesThatOfAnEarlierAlertWithItsLabels`.
 
-**A remainder, and a changed test.** Seed 89 still failed in 1 to 15% of its runs, also before the later fixes. If the returning node evaluates just before its successor, the copy has no mark yet. It
-then sends the resolution, and the successor the alert and the resolution again. The alert has fired once, which is right, but the test took that for a second firing. The test now counts a resolution only if its alert
-was received as firing. It thus no longer detects the loss of the marks, so `TestReturningEvaluatorReplaysAnAlertThatACurrentCopyShowsAsUnsent` checks those, and fails without them.
+**Open.** Seed 89 still failed in 1 to 15% of its runs, and in 2 of 172 at f9c4ff24. If the returning node evaluates just before its successor, the copy has no mark yet, so the resolution precedes the replay.
+9159b0ff took that for harmless, and relaxed the check for all seeds. An independent tester (a model) showed that wrong: with that timing, the real Alertmanager notified in 0 of 9 runs instead of 9, and two mutations survived.
+The check is restored, except for that one seed and pod. `TestReturningEvaluatorResolvesNoAlertThatNoNodeHasSent` is expected to fail. `TestReturningEvaluatorReplaysAnAlertThatACurrentCopyShowsAsUnsent` checks the adoption of marks.
