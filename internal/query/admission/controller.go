@@ -10,7 +10,6 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -29,16 +28,13 @@ const (
 	ownerCandidateCount = 6
 )
 
-var lagFeature = version.Feature{Name: "query windows that follow the lag of publishing", Version: 2}
-
 // Controller admits the queries that one node receives, and holds the windows of the tenants that the node owns. It is safe
 // for concurrent use.
 type Controller struct {
-	id            uint64
-	windows       windowTable
-	recentScans   signatureTable
-	sendUpdate    func(context.Context, leaseUpdate) error
-	hasLagFeature func() bool
+	id          uint64
+	windows     windowTable
+	recentScans signatureTable
+	sendUpdate  func(context.Context, leaseUpdate) error
 
 	mutex        sync.Mutex
 	refusalTimes map[windowKey]time.Time
@@ -48,7 +44,7 @@ type Controller struct {
 func NewController() *Controller {
 	c := &Controller{
 		id: rand.Uint64(), windows: windowTable{windows: map[windowKey]*window{}, lagTimes: map[string]time.Time{}},
-		hasLagFeature: func() bool { return true }, refusalTimes: map[windowKey]time.Time{},
+		refusalTimes: map[windowKey]time.Time{},
 	}
 	c.sendUpdate = func(_ context.Context, update leaseUpdate) error { return c.windows.applyUpdate(update) }
 	return c
@@ -57,10 +53,6 @@ func NewController() *Controller {
 // NewClusterController returns a controller that divides the tenants with the other nodes, and registers its RPC method.
 func NewClusterController(server *transport.Server, client *transport.Client, rings ring.Provider) *Controller {
 	c := NewController()
-	c.hasLagFeature = func() bool {
-		current := rings.Current()
-		return current != nil && current.GetClusterVersion() >= lagFeature.Version
-	}
 	transport.HandleTyped(server, transport.MethodRenewQueryLease, func(_ context.Context, update leaseUpdate) (struct{}, error) {
 		return struct{}{}, c.windows.applyUpdate(update)
 	})
@@ -78,9 +70,7 @@ func NewClusterController(server *transport.Server, client *transport.Client, ri
 
 // ReportLag tells the owner of tenant that the tenant's publishing lacks CPU time. It does not block, and applies for lagTimeout.
 func (c *Controller) ReportLag(tenant string) {
-	if c.hasLagFeature() {
-		go func() { _ = c.notifyOwner(leaseUpdate{Window: windowKey{Tenant: tenant}, Event: eventLag}) }() // No owner refuses it.
-	}
+	go func() { _ = c.notifyOwner(leaseUpdate{Window: windowKey{Tenant: tenant}, Event: eventLag}) }() // No owner refuses it.
 }
 
 // acquireLease holds a lease until release is called or ctx ends, or else calls refuse.

@@ -60,18 +60,3 @@ func TestLateQueriesOfLongRangesRefuseNoSearchForNewLines(t *testing.T) {
 		}
 	})
 }
-
-func TestLagAndWideClassRequireTheirFeature(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller := NewController()
-		controller.hasLagFeature = func() bool { return false }
-		controller.sendUpdate = func(_ context.Context, update leaseUpdate) error {
-			if update.Event == eventLag || update.Window.Class == classWide {
-				t.Errorf("the update %+v was sent without lagFeature", update)
-			}
-			return nil
-		}
-		controller.ReportLag("busy")
-		countAdmitted(t, controller, "busy", 1, time.Hour, 0)
-	})
-}

@@ -30,7 +30,7 @@ func PredictCost(ctx context.Context, rangeLength time.Duration, text, limit str
 		query.signature = maphash.Comparable(signatureSeed, signatureFields{tenant, text, limit, bits.Len64(uint64(rangeLength))})
 		if controller.hasRecentRefusal(windowKey{Tenant: tenant, Class: classScan}) && controller.recentScans.hasSignature(query.signature) {
 			query.raiseClass(classScan)
-		} else if rangeLength > maxNarrowRange && controller.hasLagFeature() {
+		} else if rangeLength > maxNarrowRange {
 			query.raiseClass(classWide)
 		}
 	})

@@ -37,7 +37,7 @@ const (
 	classHeavy
 	// classLimited counts the calls of RunWithinLimit, whatever their cost.
 	classLimited
-	// classWide is for a query of over maxNarrowRange that is no scan so far. It requires lagFeature.
+	// classWide is for a query of over maxNarrowRange that is no scan so far.
 	classWide
 )
 
@@ -55,7 +55,7 @@ const (
 	eventAcquire leaseEvent = iota
 	eventRenew
 	eventRelease
-	// eventLag has no lease. It says that the tenant's publishing lacks CPU time, and requires lagFeature.
+	// eventLag has no lease. It says that the tenant's publishing lacks CPU time.
 	eventLag
 )
 
