@@ -11,7 +11,6 @@ import (
 func TestForwardedPushDoesNotRefillTheAllowanceOfARefusedTenant(t *testing.T) {
 	const formerCopyID, remainingTokens, pushBytes, pushCount = 1, 100_000, 10_000, 100
 	c := startCluster(t, 12)
-	c.setClusterVersion(forwardedReportFeature.Version)
 	c.limits.BaselineBytesPerSecond = 1
 	sender := c.getNonMember()
 	sender.forwardHedgeDelay = time.Hour

@@ -38,10 +38,9 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 	}
 	remote := forwardResponse{Code: status.Unavailable}
 	var localError error
-	senderCountsRefusals := d.config.Rings.Current().GetClusterVersion() >= refusedBytesFeature.Version
 	rejection, err := peer.Call(ctx, d.config.Peers, request, func(ctx context.Context, index int) (rejection push.Rejection, _ error) {
 		if index == 0 {
-			remote = d.callDistributor(ctx, nextHop, target, j, senderCountsRefusals)
+			remote = d.callDistributor(ctx, nextHop, target, j)
 			return remote.getResult()
 		}
 		d.metrics.hedges.Inc()
@@ -62,8 +61,6 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 		err = localError
 	}
 	switch {
-	case !senderCountsRefusals && !remote.IsDeclined:
-		j.refusedBytes = 0 // target may have counted them, also if its response is missing.
 	case err == nil:
 		j.refusedBytes = rejection.RawBytes
 	case status.GetCode(err) == remote.Code:
@@ -81,13 +78,12 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 
 // callDistributor forwards the push, and adopts what the response says about the tenant. This node can then refuse the
 // tenant's next pushes, or treat them as a burst, without forwarding them.
-func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model.Peer, j *pushJob, senderCountsRefusals bool,
-) (response forwardResponse) {
+func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model.Peer, j *pushJob) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
 		SettingsVersion: j.settingsVersion, Batching: j.batching, Mapping: j.request.Mapping,
 		UsesCurrentIdentity: !j.request.UsesEarlierIdentity, FirstArrival: j.firstArrival, Report: d.getForwardedReport(j.state),
-		SenderCountsRefusals: senderCountsRefusals, Nonce: j.request.Nonce,
+		SenderCountsRefusals: true, Nonce: j.request.Nonce,
 	})
 	var payload []byte
 	if err == nil {
@@ -123,13 +119,11 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 
 // getForwardedReport keeps a distributor that has had no traffic of a refused tenant from returning a full allowance.
 func (d *Distributor) getForwardedReport(state *tenantState) (report *admission.Report) {
-	if d.config.Rings.Current().GetClusterVersion() >= forwardedReportFeature.Version {
-		d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) {
-			if current := limiter.GetEmptyReport(); current.SourceID != 0 {
-				report = new(current)
-			}
-		})
-	}
+	d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) {
+		if current := limiter.GetEmptyReport(); current.SourceID != 0 {
+			report = new(current)
+		}
+	})
 	return report
 }
 
@@ -159,13 +153,9 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	response := forwardResponse{
 		Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes, AdmittedBytes: j.admittedBytes,
 		IsTenantWaiting: j.state.isWaiting.Load(), Items: []byte(rejection.Items), UntimedHash: getUntimedHash(err),
+		RefusedBytes: j.refusedBytes,
 	}
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { response.Limiter = new(limiter.GetState()) })
-	if header.SenderCountsRefusals {
-		response.RefusedBytes = j.refusedBytes
-	} else {
-		d.countRefusedBytes(j, err)
-	}
 	if err != nil {
 		response.Code = status.GetCode(err)
 		response.Message = err.Error()

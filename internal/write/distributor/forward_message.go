@@ -10,7 +10,6 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 	"ringlog/internal/write/admission"
 )
 
@@ -28,19 +27,14 @@ type forwardHeader struct {
 	// UsesCurrentIdentity is the negation of push.Request.UsesEarlierIdentity. FirstArrival and forwardResponse.UntimedHash require it.
 	UsesCurrentIdentity bool  `cbor:"10,keyasint,omitempty" since:"2"`
 	FirstArrival        int64 `cbor:"11,keyasint,omitempty" since:"2"`
-	// Report is the sender's admission.Limiter.GetEmptyReport, unless that is zero. It requires forwardedReportFeature.
+	// Report is the sender's admission.Limiter.GetEmptyReport, unless that is zero.
 	Report *admission.Report `cbor:"12,keyasint,omitempty" since:"2"`
-	// SenderCountsRefusals makes the receiver report forwardResponse.RefusedBytes instead of adding them to the usage, since the
-	// sender may make a second attempt. It requires refusedBytesFeature.
+	// SenderCountsRefusals is always true. Without it, a receiver of the previous release adds the refused bytes to the
+	// usage instead of reporting forwardResponse.RefusedBytes to the sender, which may make a second attempt.
 	SenderCountsRefusals bool `cbor:"13,keyasint,omitempty" since:"2"`
 	// Nonce requires UsesCurrentIdentity.
 	Nonce uint64 `cbor:"14,keyasint,omitempty" since:"2"`
 }
-
-var (
-	forwardedReportFeature = version.Feature{Name: "the used allowance in a forwarded push", Version: 2}
-	refusedBytesFeature    = version.Feature{Name: "the refused bytes in the response to a forwarded push", Version: 2}
-)
 
 // forwardResponse carries errors itself, which separates them from the transport's.
 type forwardResponse struct {
