@@ -12,7 +12,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -31,8 +30,6 @@ const (
 	allEndpointsProbeName = "ALLENDPOINTS"
 )
 
-var allEndpointsProbeFeature = version.Feature{Name: "a probe of all endpoints of the bucket", Version: 2}
-
 var errNoBucketLink = errors.New("the node cannot read the bucket, although its peers can; check its connection and its credentials")
 
 // watchBucketLink makes the node unready while it fails the queries that its peers can answer, until ctx ends.
@@ -49,7 +46,7 @@ func (s *services) watchBucketLink(ctx context.Context) error {
 // lacksBucketLink compares this node with members. canReadSettings says nothing about the endpoints that hold no settings.
 func (s *services) lacksBucketLink(ctx context.Context, members []ring.Node, canReadSettings bool) bool {
 	probeName := absentProbeName
-	if s.bucket.CountEndpoints() > 1 && s.versions.IsActive(allEndpointsProbeFeature) {
+	if s.bucket.CountEndpoints() > 1 {
 		probeName = allEndpointsProbeName
 	}
 	probeBucket := func(ctx context.Context, node ring.Node) error {

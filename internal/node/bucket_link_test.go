@@ -23,7 +23,6 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -170,9 +169,9 @@ func TestNodeWithoutOneEndpointOfTheBucketIsUnready(t *testing.T) {
 		t.Cleanup(server.Close)
 		nodes[index].RPCAddress = server.GetAddress()
 		s := &services{
-			identity: nodes[index], versions: version.NewGate(version.Supported),
-			client: transport.NewClient(transport.ClientConfig{ClusterID: "test", Local: server, Logger: logger}),
-			bucket: require.Value(bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", urls[0]) + "&endpoint=" + urls[1], CredentialsFile: credentialsFile})),
+			identity: nodes[index],
+			client:   transport.NewClient(transport.ClientConfig{ClusterID: "test", Local: server, Logger: logger}),
+			bucket:   require.Value(bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", urls[0]) + "&endpoint=" + urls[1], CredentialsFile: credentialsFile})),
 		}
 		t.Cleanup(s.client.Close)
 		s.registerProbeObjectMethod(server)
@@ -181,8 +180,6 @@ func TestNodeWithoutOneEndpointOfTheBucketIsUnready(t *testing.T) {
 	}
 	lacksLink := func() bool { return cluster[0].lacksBucketLink(t.Context(), nodes, true) }
 	isRefused[0][1].Store(true)
-	require.Equal(t, false, lacksLink()) // A peer of the previous release would answer as soon as one endpoint does.
-	cluster[0].versions.RaiseVersion(allEndpointsProbeFeature.Version)
 	// A stall of the machine can fail a peer's probe.
 	for deadline := time.Now().Add(30 * time.Second); !lacksLink(); {
 		if time.Now().After(deadline) {

@@ -254,7 +254,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	n.followClusterVersion(s)
 	s.rings.Subscribe(s.keyring.SetRing)
 	s.connectivity = membership.NewConnectivity(s.rings, s.startToken, s.checkLocalFault)
-	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock, s.versions)
+	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock)
 	s.loadMonitor = n.newLoadMonitor(s)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now

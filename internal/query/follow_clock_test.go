@@ -14,7 +14,6 @@ import (
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
 	"ringlog/internal/transport/transporttest"
-	"ringlog/internal/version"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -74,11 +73,10 @@ func (c offsetClock) ReadCorrectedClock() (time.Time, bool) { return c.ReadWallC
 // startClockAheadOfItsPeer returns a clock that is ahead by offset, as the bucket's is, once it has read a peer that is not.
 func startClockAheadOfItsPeer(t *testing.T, offset time.Duration) *clock.Clock {
 	var readers []*peerclock.Reader
-	members, versions := ringtest.NewNodes(3), version.NewGate(version.Supported)
-	versions.RaiseVersion(version.Supported.Max)
+	members := ringtest.NewNodes(3)
 	for index, nodeOffset := range []time.Duration{offset, offset, 0} {
 		server, client := transporttest.Start(t, members[index].ID)
-		readers = append(readers, peerclock.NewReader(server, client, offsetClock(nodeOffset), versions))
+		readers = append(readers, peerclock.NewReader(server, client, offsetClock(nodeOffset)))
 		members[index].RPCAddress = server.GetPeer().Address
 	}
 	current := ringtest.NewRing(t, members)

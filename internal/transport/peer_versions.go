@@ -6,7 +6,6 @@ import (
 
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
-	"ringlog/internal/version"
 )
 
 // CheckPeerVersions returns envelope.ErrUnsupportedVersion unless more of the nodes in recent use have a compatible
@@ -27,27 +26,6 @@ func (c *Client) CheckPeerVersions() error {
 		return nil
 	}
 	return fmt.Errorf("%d of %d peers have an incompatible release: %w", len(incompatible), len(incompatible)+len(compatible), cause)
-}
-
-// IsFeatureSupported reports whether the handshake of an open connection has shown that the release of peer has feature.
-func (c *Client) IsFeatureSupported(peer model.Peer, feature version.Feature) bool {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for class := range classCount {
-		if l := c.links[linkKey{peer, class}]; l != nil && l.isEstablished.Load() && l.getPeerVersions().GetMax() >= feature.Version {
-			return true
-		}
-	}
-	return false
-}
-
-func (l *link) getPeerVersions() version.Range {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.connection == nil {
-		return version.Range{}
-	}
-	return l.connection.peerVersions
 }
 
 func (l *link) getLastError() error {

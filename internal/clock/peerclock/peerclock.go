@@ -13,7 +13,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 )
 
 // maxPeerCount keeps the cost of a vote independent of the cluster's size.
@@ -21,13 +20,11 @@ const maxPeerCount = 4
 
 type readResponse struct {
 	UnixMicroseconds int64 `cbor:"1,keyasint"`
-	// CorrectedMicroseconds is 0 unless correctedTimeFeature is active and the node trusts its time.
+	// CorrectedMicroseconds is 0 unless the node trusts its time.
 	CorrectedMicroseconds int64 `cbor:"2,keyasint,omitempty" since:"2"`
 	// SlowestMicroseconds is 0 unless CorrectedMicroseconds is set, and the node has read an earlier corrected time from another.
 	SlowestMicroseconds int64 `cbor:"3,keyasint,omitempty" since:"2"`
 }
-
-var correctedTimeFeature = version.Feature{Name: "the corrected time of a peer", Version: 2}
 
 // LocalClock is implemented by *clock.Clock.
 type LocalClock interface {
@@ -37,10 +34,9 @@ type LocalClock interface {
 
 // Reader reads the clocks of a node's peers. It is not safe for concurrent use.
 type Reader struct {
-	nodeID   model.NodeID
-	client   *transport.Client
-	local    LocalClock
-	versions *version.Gate
+	nodeID model.NodeID
+	client *transport.Client
+	local  LocalClock
 	// readings holds the last reading of each selected peer, so that a peer's outage does not change a vote.
 	readings map[model.NodeID]clock.Reading
 	// times has an element for each serving node that was read.
@@ -55,9 +51,9 @@ type Reader struct {
 }
 
 // NewReader returns a Reader, and makes server answer the Readers of other nodes from local.
-func NewReader(server *transport.Server, client *transport.Client, local LocalClock, versions *version.Gate) *Reader {
+func NewReader(server *transport.Server, client *transport.Client, local LocalClock) *Reader {
 	r := &Reader{
-		nodeID: server.GetPeer().ID, client: client, local: local, versions: versions,
+		nodeID: server.GetPeer().ID, client: client, local: local,
 		times: map[model.NodeID]peerTime{}, correctedTimes: []clock.Reading{{}},
 	}
 	r.slowest.Store(&clock.Reading{})
@@ -67,7 +63,7 @@ func NewReader(server *transport.Server, client *transport.Client, local LocalCl
 
 func (r *Reader) serveRead(context.Context, struct{}) (readResponse, error) {
 	response := readResponse{UnixMicroseconds: r.local.ReadWallClock().UnixMicro()}
-	if now, isTrusted := r.local.ReadCorrectedClock(); isTrusted && r.versions.IsActive(correctedTimeFeature) {
+	if now, isTrusted := r.local.ReadCorrectedClock(); isTrusted {
 		response.CorrectedMicroseconds = now.UnixMicro()
 		if slowest := *r.slowest.Load(); r.isBehind(slowest) {
 			earliest, _ := slowest.GetBounds(time.Now())

@@ -50,9 +50,6 @@ func getCorrectionVersion(current *ring.Ring) (ringVersion uint64) {
 
 // selectFurtherPeers returns the nodes other than voters whose time must be read, the least recently read ones first.
 func (r *Reader) selectFurtherPeers(current *ring.Ring, voters []model.Peer) (peers []model.Peer) {
-	if !r.versions.IsActive(correctedTimeFeature) {
-		return nil
-	}
 	correctionVersion := getCorrectionVersion(current)
 	for _, node := range current.GetServingNodes() {
 		known, maxAge := r.times[node.ID], maxReadingAge

@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport/transporttest"
-	"ringlog/internal/version"
 )
 
 // testNode has a corrected time that is offset nanoseconds after the real one.
@@ -42,9 +41,8 @@ func startNodes(t *testing.T) (nodes []*testNode, current *ring.Ring, unread int
 	members := ringtest.NewNodes(10)
 	for index := range members {
 		server, client := transporttest.Start(t, members[index].ID)
-		node, versions := &testNode{}, version.NewGate(version.Supported)
-		versions.RaiseVersion(correctedTimeFeature.Version)
-		node.Reader, members[index].RPCAddress = NewReader(server, client, node, versions), server.GetPeer().Address
+		node := &testNode{}
+		node.Reader, members[index].RPCAddress = NewReader(server, client, node), server.GetPeer().Address
 		nodes = append(nodes, node)
 	}
 	current = ringtest.NewRing(t, members)

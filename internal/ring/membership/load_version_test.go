@@ -15,23 +15,19 @@ import (
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
-	"ringlog/internal/version"
 	"ringlog/internal/wait/waittest"
 )
 
 // startOutdatedService returns a service that has read ring version 1 from its bucket. Its two peers serve version 2, which has the
-// changes of modify. The ring lists peerVersions as their supported range.
-func startOutdatedService(t *testing.T, peerVersions version.Range, modify func(*ring.State)) (*Service, *buckettest.Memory) {
+// changes of modify.
+func startOutdatedService(t *testing.T, modify func(*ring.State)) (*Service, *buckettest.Memory) {
 	store, nodes := buckettest.NewMemory(), ringtest.NewNodes(3)
 	var services []*Service
 	for index := range nodes {
 		var server *transport.Server
 		config := Config{Bucket: store}
 		server, config.Client = transporttest.Start(t, nodes[index].ID)
-		nodes[index].RPCAddress, nodes[index].Versions = server.GetAddress(), peerVersions
-		if index == 0 {
-			nodes[index].Versions = version.Supported
-		}
+		nodes[index].RPCAddress = server.GetAddress()
 		config.Node = nodes[index]
 		services = append(services, New(config))
 		services[index].RegisterMethods(server)
@@ -55,18 +51,8 @@ func loadWithoutBucket(t *testing.T, s *Service, store *buckettest.Memory) error
 	return nil
 }
 
-func finalizeUpgrade(state *ring.State) { state.ClusterVersion = ringCopyFeature.Version }
-
-func TestRingIsNotCopiedFromAnEarlierRelease(t *testing.T) {
-	s, store := startOutdatedService(t, version.Range{Min: 1, Max: 1}, func(*ring.State) {})
-	if loadWithoutBucket(t, s, store) == nil {
-		t.Error("the node has called MethodCopyRing on a peer that supports only cluster version 1")
-	}
-}
-
 func TestRingIsNotCopiedFromAnotherCluster(t *testing.T) {
-	s, store := startOutdatedService(t, version.Supported, func(state *ring.State) { state.ClusterID = "other" })
-	s.config.Versions.RaiseVersion(ringCopyFeature.Version)
+	s, store := startOutdatedService(t, func(state *ring.State) { state.ClusterID = "other" })
 	if loadWithoutBucket(t, s, store) == nil {
 		t.Errorf("the node has installed a ring of cluster %q", s.Current().ClusterID)
 	}
@@ -74,8 +60,7 @@ func TestRingIsNotCopiedFromAnotherCluster(t *testing.T) {
 
 func TestRingIsNotCopiedIfTheBucketLacksItsVersion(t *testing.T) {
 	waittest.WaitUntil(t, time.Minute, "a read of the bucket takes less than ringCopyDelay", func() bool {
-		s, _ := startOutdatedService(t, version.Supported, finalizeUpgrade)
-		s.config.Versions.RaiseVersion(ringCopyFeature.Version)
+		s, _ := startOutdatedService(t, func(*ring.State) {})
 		s.requireVersion(2)
 		startTime := time.Now()
 		err := s.loadVersion(t.Context(), 2)
@@ -89,13 +74,7 @@ func TestRingIsNotCopiedIfTheBucketLacksItsVersion(t *testing.T) {
 }
 
 // The test repeats the load, since an RPC can time out on a busy machine.
-func TestRingThatFinalizesTheUpgradeIsCopied(t *testing.T) {
-	s, store := startOutdatedService(t, version.Supported, finalizeUpgrade)
+func TestRingIsCopiedDuringABucketOutage(t *testing.T) {
+	s, store := startOutdatedService(t, func(*ring.State) {})
 	waittest.WaitUntil(t, time.Minute, "the node has copied ring version 2", func() bool { return loadWithoutBucket(t, s, store) == nil })
-}
-
-func TestRingIsCopiedFromAPeerThatWasUpgradedAfterTheLastRead(t *testing.T) {
-	s, store := startOutdatedService(t, version.Range{Min: 1, Max: 1}, finalizeUpgrade)
-	s.config.Client.Connect(s.Current().Nodes[1].GetPeer(), transport.MethodCopyRing)
-	waittest.WaitUntil(t, 20*time.Second, "the node has copied ring version 2", func() bool { return loadWithoutBucket(t, s, store) == nil })
 }

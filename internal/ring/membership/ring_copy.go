@@ -13,15 +13,11 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
 // ringCopyDelay is how long a read of the bucket may take before peers are asked too. It is below pollRefreshTimeout.
 const ringCopyDelay = 500 * time.Millisecond
-
-// ringCopyFeature is also compared with the release of each peer, since the ring that activates it must be copied too. A copy stores nothing.
-var ringCopyFeature = version.Feature{Name: "copying the ring from a peer", Version: 2}
 
 // loadVersion obtains minVersion of the ring from the bucket, or from a peer if the bucket fails or is slow. It returns the
 // error of the bucket, unless a copy has ended that read.
@@ -57,9 +53,7 @@ func (s *Service) copyRing(ctx context.Context, minVersion uint64) bool {
 		return false
 	}
 	peers := slices.DeleteFunc(current.GetServingNodes(), func(node ring.Node) bool {
-		hasMethod := s.config.Versions.IsActive(ringCopyFeature) || node.Versions.GetMax() >= ringCopyFeature.Version ||
-			s.config.Client.IsFeatureSupported(node.GetPeer(), ringCopyFeature) // current may predate the peer's upgrade.
-		return node.ID == s.config.Node.ID || !hasMethod || !s.config.Client.IsHealthy(node.GetPeer())
+		return node.ID == s.config.Node.ID || !s.config.Client.IsHealthy(node.GetPeer())
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	for _, peer := range peers[:min(len(peers), model.ReplicaCount)] {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"ringlog/internal/ring/controller"
-	"ringlog/internal/version"
 )
 
 func TestNodeWithoutTheBucketCopiesTheRingFromAPeer(t *testing.T) {
@@ -21,7 +20,6 @@ func TestNodeWithoutTheBucketCopiesTheRingFromAPeer(t *testing.T) {
 			c, nodes := startCluster(t, 3, controller.Config{})
 			_, others := c.splitByController(nodes)
 			isolated := others[0]
-			isolated.versions.RaiseVersion(version.Supported.Max)
 			isolated.beforeRead.Store(&beforeRead)
 			waitUntilSettled(t, append(nodes, c.startNode(3)), 4)
 			isolated.beforeRead.Store(nil)

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"ringlog/internal/require"
-	"ringlog/internal/ring"
-	"ringlog/internal/version"
 )
 
 // A ring change replaces all partitions, and the third node stops. The first two nodes are still a quorum of the new partition.
@@ -71,21 +69,5 @@ func TestFirstRingIsVerifiedOnlyInTheBucket(t *testing.T) {
 		c.setFault(fault{lacksBucket: true}, successor)
 		time.Sleep(time.Minute)
 		require.Equal(t, false, successor.service.CheckReadiness() == nil)
-	})
-}
-
-func TestRingIsNotVerifiedByAnEarlierRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, processes := startCluster(t, 3, 1)
-		c.setFault(fault{lacksBucket: true}, processes[0])
-		c.modifyRing(func(state *ring.State) {
-			state.Nodes[1].Versions, state.Nodes[2].Versions = version.Range{Min: 1, Max: 1}, version.Range{Min: 1, Max: 1}
-		})
-		c.addPlacement([]int{0, 1, 2})
-		for _, p := range processes {
-			p.Set(c.storedRing)
-		}
-		time.Sleep(time.Minute)
-		require.Equal(t, false, processes[0].service.CheckReadiness() == nil)
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
-	"ringlog/internal/version"
 )
 
 const (
@@ -16,9 +15,6 @@ const (
 	peerVerificationDelay   = time.Second
 	peerVerificationTimeout = 5 * time.Second
 )
-
-// verificationFeature is compared with the release of each peer, as for the copy of the ring that it follows. It stores nothing.
-var verificationFeature = version.Feature{Name: "verifying a ring through a peer", Version: 2}
 
 // verification states that SettingsVersion includes each change that was committed before ring version RingVersion was written.
 type verification struct {
@@ -52,7 +48,7 @@ func (s *Service) verifyWithPeers(ctx context.Context, latest *ring.Ring) error 
 		for _, id := range partition.Replicas {
 			node, _ := latest.GetNode(id)
 			peer := node.GetPeer()
-			if id != s.config.Self.ID && node.Versions.GetMax() >= verificationFeature.Version && !slices.Contains(peers, peer) && s.network.IsHealthy(peer) {
+			if id != s.config.Self.ID && !slices.Contains(peers, peer) && s.network.IsHealthy(peer) {
 				peers = append(peers, peer)
 				attempts = append(attempts, func(ctx context.Context) error { return s.verifyWithPeer(ctx, peer, latest.Version) })
 			}
