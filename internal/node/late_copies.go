@@ -10,7 +10,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/tenant"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -20,8 +19,6 @@ const (
 	// startPollInterval is the delay before hideLateCopies tries again on a node that has not started.
 	startPollInterval = 100 * time.Millisecond
 )
-
-var listedFlushFeature = version.Feature{Name: "a flush of only the listed partitions", Version: 2}
 
 // listedFlushRequest is the payload of a transport.MethodFlush that does not wait for the partitions that the ring no longer lists.
 const listedFlushRequest = "listed"
@@ -35,10 +32,8 @@ func (s *services) hideLateCopies(ctx context.Context, tenantIDs []string) {
 	if current := s.rings.Current(); current != nil && current.Recovering {
 		return
 	}
-	if s.versions.IsActive(listedFlushFeature) {
-		// The flush of a retired partition may be waiting for this call, or for that of another node.
-		ctx = context.WithValue(ctx, flushRequestKey{}, []byte(listedFlushRequest))
-	}
+	// The flush of a retired partition may be waiting for this call, or for that of another node.
+	ctx = context.WithValue(ctx, flushRequestKey{}, []byte(listedFlushRequest))
 	ctx, cancel := context.WithTimeout(ctx, lateCopyTimeout)
 	defer cancel()
 	err := s.tenants.HideLateCopies(ctx, tenantIDs)

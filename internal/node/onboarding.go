@@ -19,7 +19,6 @@ const committerCandidateCount = 6
 func (s *services) newCommitter() *tenant.Committer {
 	return tenant.NewCommitter(tenant.CommitterConfig{
 		Registry: s.tenants.Registry, HasData: s.HasData, ConfirmChanges: s.propagation.ConfirmChanges, Forward: s.forwardChange,
-		Versions: s.versions,
 	})
 }
 

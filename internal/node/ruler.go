@@ -15,7 +15,6 @@ import (
 	"ringlog/internal/query/plan"
 	"ringlog/internal/ruler"
 	"ringlog/internal/sched"
-	"ringlog/internal/tenant"
 )
 
 func (n *node) newRuler(s *services) *ruler.Ruler {
@@ -23,16 +22,9 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 		Destinations: n.config.RuleDestinations, GetLimits: s.tenants.GetLimits, NodeID: s.identity.ID, Bucket: s.bucket,
 		Rings: s.rings, Client: s.client, Clock: s.clock, Memory: s.memory, Scheduler: s.scheduler, CanReadBucket: s.tenants.CanReadBucket,
 		GetLifecycle: s.tenants.GetLifecycle, RefreshSettings: s.tenants.Refresh, EnsureCurrent: s.propagation.EnsureCurrent,
-		CheckReadiness: s.checkRulerReadiness, Query: s.runRuleQuery, RecordRulesVersion: s.recordRulesVersion,
+		CheckReadiness: s.checkRulerReadiness, Query: s.runRuleQuery, RecordRulesVersion: s.tenants.RecordRulesVersion,
 		QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout), Logger: s.logger, Registerer: n.registry,
 	})
-}
-
-func (s *services) recordRulesVersion(ctx context.Context, tenantID, deletionID string, rulesVersion uint64) error {
-	if !s.versions.IsActive(tenant.RulesVersionFeature) {
-		return nil
-	}
-	return s.tenants.RecordRulesVersion(ctx, tenantID, deletionID, rulesVersion)
 }
 
 // runRuleQuery charges the tenant as the HTTP API does for an instant query. ctx has a response scope.

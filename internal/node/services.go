@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -194,12 +193,6 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry, AddUnreservedBytes: s.memory.AddUnreservedBytes,
 		// Store.Start precedes s.catalog.
 		ReadExpiries: catalog.NewStore(catalog.Config{Bucket: s.bucket, CacheBytes: 1 << 10}).ReadExpiries, GetTime: s.clock.Now,
-		ReadConfirmedTime: func(ctx context.Context) (time.Time, error) {
-			if n.runningServices.Load() != s {
-				return time.Time{}, errors.New("the node has not started")
-			}
-			return s.clock.ConfirmTime(ctx)
-		},
 		// Only requests and Store.Run call it, when s.compactor exists.
 		FenceExpiries: func(ctx context.Context, isSelected func(string) bool) ([]string, error) {
 			return s.compactor.FenceExpiries(ctx, isSelected)

@@ -20,9 +20,7 @@ type change struct {
 	// IsConfirmed permits any shorter retention, and IsWithoutData one of each new tenant in it.
 	IsConfirmed   bool            `json:"confirmed,omitzero"`
 	IsWithoutData map[string]bool `json:"without_data,omitempty"`
-	// ConfirmedTime is the argument of recordShortening.
-	ConfirmedTime time.Time     `json:"confirmed_time,omitzero"`
-	Tokens        []storedToken `json:"tokens,omitempty"`
+	Tokens        []storedToken   `json:"tokens,omitempty"`
 	// BaseVersion is explained in change_order.go. New tokens ignore it, since only a client that still waits gets their credentials.
 	BaseVersion uint64 `json:"base_version"`
 	// forwardingDuration is the time that a failed forwarding has taken. It counts toward expiryCheckTimeout.
@@ -93,7 +91,6 @@ func (t *transaction) mergeOverrides(c *change) (protectedTenants []string) {
 			continue
 		}
 		t.editPage(getPageIndex(tenant)).Overrides[tenant] = previous.Merge(overrides)
-		t.recordShortening(&before, tenant, c.ConfirmedTime)
 		if isExempt := c.IsWithoutData[tenant] && before.isNewTenant(tenant); !c.IsConfirmed && !isExempt {
 			protectedTenants = append(protectedTenants, tenant)
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringlog/internal/status"
-	"ringlog/internal/version"
 )
 
 // All changes replace one root, so concurrent writers only make each other retry. A Committer therefore forwards new tokens and
@@ -23,9 +22,6 @@ const (
 // tokenConfirmationTimeout bounds the delay of a new token while a partition has no quorum.
 const tokenConfirmationTimeout = 3 * time.Second
 
-// retentionForwardingFeature keeps a longer retention from a node of an earlier release, which would commit it without checkExpiries.
-var retentionForwardingFeature = version.Feature{Name: "forwarding a change of a retention", Version: 2}
-
 // ErrNotForwarded is the result of CommitterConfig.Forward if this node should commit the change itself.
 var ErrNotForwarded = errors.New("the change was not sent to another node")
 
@@ -37,8 +33,6 @@ type CommitterConfig struct {
 	ConfirmChanges func(ctx context.Context) error
 	// Forward calls HandleForwardedChange on another node.
 	Forward func(ctx context.Context, request []byte) (response []byte, err error)
-	// Versions decides whether Forward may get a change of a retention.
-	Versions *version.Gate
 }
 
 // Committer creates tenants and tokens at a high rate. It is safe for concurrent use.
@@ -79,9 +73,6 @@ func (c *Committer) CheckOverrides(ctx context.Context, sections Sections, isCon
 
 func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConfirmed bool) (*change, error) {
 	prepared := &change{Overrides: make(map[string]Overrides, len(sections)), IsConfirmed: isConfirmed, BaseVersion: getBaseVersion(ctx)}
-	if isConfirmed {
-		prepared.ConfirmedTime = c.config.Registry.readShorteningTime(ctx)
-	}
 	for id, section := range sections {
 		prepared.Overrides[string(id)] = section
 	}
@@ -89,9 +80,6 @@ func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConf
 }
 
 func (c *Committer) forwardChange(ctx context.Context, forwarded *change) (response []byte, _ error) {
-	if forwarded.setsRetention() && !c.config.Versions.IsActive(retentionForwardingFeature) {
-		return nil, ErrNotForwarded
-	}
 	request, err := json.Marshal(forwarded)
 	if err != nil {
 		return nil, err

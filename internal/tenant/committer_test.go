@@ -13,7 +13,6 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/status"
-	"ringlog/internal/version"
 )
 
 const day = Duration(24 * time.Hour)
@@ -26,10 +25,8 @@ func newTestCommitter(t *testing.T, objects bucket.Bucket) (*Committer, *Store) 
 }
 
 func newTestCommitterConfig(registry *Registry) CommitterConfig {
-	versions := version.NewGate(version.Supported)
-	versions.RaiseVersion(version.Supported.Max)
 	return CommitterConfig{
-		Registry: registry, Versions: versions, HasData: new(fakeCluster).HasData,
+		Registry: registry, HasData: new(fakeCluster).HasData,
 		ConfirmChanges: func(context.Context) error { return nil },
 		Forward:        func(context.Context, []byte) ([]byte, error) { return nil, ErrNotForwarded },
 	}
@@ -175,20 +172,6 @@ func TestCanceledChangeFailsNoOtherOfItsGroup(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 	})
-}
-
-func TestRetentionIsNotForwardedBeforeTheUpgradeIsFinalized(t *testing.T) {
-	committer, store := newTestCommitter(t, buckettest.NewMemory())
-	committer.config.Versions = version.NewGate(version.Supported)
-	forwardedCount := 0
-	committer.config.Forward = func(context.Context, []byte) ([]byte, error) {
-		forwardedCount++
-		return nil, nil
-	}
-	requireNoError(t, committer.MergeOverrides(t.Context(), Sections{"acme": {Retention: 90 * day}}, false))
-	checkEqual(t, 90*day, store.GetOverrides("acme").Retention)
-	requireNoError(t, committer.MergeOverrides(t.Context(), Sections{"acme": {MaxLineBytes: 7}}, false))
-	checkEqual(t, 1, forwardedCount)
 }
 
 func TestFailedForwardingCountsTowardTheTimeoutOfTheExpiryCheck(t *testing.T) {

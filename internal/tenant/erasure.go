@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/version"
 )
 
 // This file holds what package erasure reads and changes of the delete requests.
@@ -179,8 +178,6 @@ func (s *Store) ReadRemovableDeletions(ctx context.Context, tenant string, now t
 	}, nil
 }
 
-var earlierRetentionFeature = version.Feature{Name: "the earlier retention of a delete request", Version: 2}
-
 // getRequestRetention returns the longest retention of tenant without a suspension, or 0 if none is recorded.
 func (c *registryContent) getRequestRetention(tenant string) Duration {
 	if c.getOverrides(tenant).Retention == 0 && (len(c.getRecordedRetentions()) == 0 || c.getUnsuspendedRetention(tenant) == placeholderRetention) {
@@ -191,10 +188,10 @@ func (c *registryContent) getRequestRetention(tenant string) Duration {
 
 // recordEarlierRetentions keeps a retention that is shorter in t than in previous from shortening the lifetime of any request: the
 // operator may undo it, and the request must then still reject its entries.
-func (r *Registry) recordEarlierRetentions(t *transaction, previous *registryContent) {
+func (t *transaction) recordEarlierRetentions(previous *registryContent) {
 	for tenant, lifecycle := range t.selectLifecycles(func(DeleteRequest) bool { return true }) {
 		earlier := previous.getRequestRetention(tenant)
-		if t.getRequestRetention(tenant) >= earlier || lifecycle.State == StateDeleted || !r.IsFeatureActive(earlierRetentionFeature) {
+		if t.getRequestRetention(tenant) >= earlier || lifecycle.State == StateDeleted {
 			continue
 		}
 		requests := slices.Clone(lifecycle.DeleteRequests)

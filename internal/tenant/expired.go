@@ -21,6 +21,9 @@ import (
 // The cutoffs are in the manifests, so the change takes three steps: commit root.ExpiryHold, under which no expiry commits; read
 // the manifests, and check their cutoffs (expiry_check.go); and commit the change, if that hold is still in place.
 
+// A manifest that is damaged, was rebuilt after damage, or was last written by the first release does not show what has
+// expired (model.NewUnknownExpiry). A longer retention then deletes nothing, and returns late copies of expired entries.
+
 const (
 	// maxExpiryDeletions is the count of a tenant's deletions from which unused ones are removed, or else new stream retentions are
 	// refused. No deletion is omitted for it, so the count can exceed it.
@@ -45,10 +48,6 @@ type expiredEntries struct {
 	// MinVersion is the least model.Expiry.SettingsVersion that may still become a deletion. A longer retention has followed each
 	// earlier expiry, so its range may have unexpired entries.
 	MinVersion uint64 `json:"min_version"`
-	// UnknownEnd is the end of the last unknown expiry that a longer retention has followed.
-	UnknownEnd int64 `json:"unknown_end,omitzero,string"`
-	// Shortening is the last one since the retention was lengthened.
-	Shortening shortening `json:"shortening,omitzero"`
 }
 
 func (c *registryContent) getExpiredEntries(tenant string) expiredEntries {
@@ -198,14 +197,12 @@ func (r *Registry) runReading(ctx context.Context, reading *expiryReading) (err 
 func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry, deletions model.Deletions, now time.Time) {
 	t.appendNewDeletions(tenant, expiries, deletions, now)
 	next := t.getExpiredEntries(tenant)
-	next.MinVersion, next.UnknownEnd, next.Shortening = max(next.MinVersion, t.root.Version+1), 0, shortening{}
+	next.MinVersion = max(next.MinVersion, t.root.Version+1)
 	for _, expiry := range expiries {
-		if end, isUnknown := expiry.GetUnknownEnd(); isUnknown {
-			next.UnknownEnd = end
-			continue
+		if _, isUnknown := expiry.GetUnknownEnd(); !isUnknown {
+			// A restored manifest may be newer than the settings.
+			next.MinVersion = max(next.MinVersion, expiry.SettingsVersion+1)
 		}
-		// A restored manifest may be newer than the settings.
-		next.MinVersion = max(next.MinVersion, expiry.SettingsVersion+1)
 	}
 	t.editPage(getPageIndex(tenant)).Expired[tenant] = next
 }

@@ -28,7 +28,6 @@ const lengtheningTime = 5000
 func newExpiryStore(t *testing.T) *expiryStore {
 	s := &expiryStore{Store: newTestStore(t, buckettest.NewMemory(), ""), interceptRead: func() error { return nil }}
 	s.getTime = func() time.Time { return time.UnixMicro(lengtheningTime) }
-	s.readConfirmedTime = func(context.Context) (time.Time, error) { return s.getTime(), nil }
 	s.StoredEntries = newEmptyStoredEntries()
 	s.readExpiries = func(_ context.Context, _ []string, isSelected func(string) bool) (map[string][]model.Expiry, error) {
 		checkEqual(t, []bool{true, false}, []bool{isSelected("acme"), isSelected("other")})

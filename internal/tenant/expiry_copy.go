@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -17,10 +16,7 @@ import (
 
 const expiryCopyKey = "cluster/expired-lines"
 
-var (
-	expiryCopyFeature = version.Feature{Name: "a copy of the deletions of expired lines", Version: 2}
-	expiryCopyCodec   = document.NewJSONCodec[expiryCopy](envelope.Format{Magic: "RSE", Version: 1})
-)
+var expiryCopyCodec = document.NewJSONCodec[expiryCopy](envelope.Format{Magic: "RSE", Version: 1})
 
 // expiryCopy holds the result of selectExpiredEntries at SettingsVersion.
 type expiryCopy struct {
@@ -86,7 +82,7 @@ func (s *Store) runExpiryCopier(ctx context.Context, cluster Cluster) {
 	hasSaved := false
 	for wait.Sleep(ctx, recordInterval) {
 		content := s.content.Load()
-		if content == comparedContent || !s.IsFeatureActive(expiryCopyFeature) || !cluster.IsSettingsOwner() {
+		if content == comparedContent || !cluster.IsSettingsOwner() {
 			continue
 		}
 		if hasSaved && reflect.DeepEqual(saved, content.selectExpiredEntries()) {

@@ -16,12 +16,11 @@ import (
 // entries that are unpublished since before an expiry. So its deletions are expiredEntries.Unchecked: pushes are exempted from them,
 // but they hide and remove nothing until a node has published all entries and repeated the search.
 
-// uncheckedRangeMin is the TimeRange.Min of an unchecked deletion in the stored list of deletions. For a node of the previous release,
-// that range is empty, so the format needs no new field.
+// uncheckedRangeMin is the TimeRange.Min that marks an unchecked deletion in the stored list of deletions.
 const uncheckedRangeMin = math.MaxInt64
 
-// noStreamsQuery matches no stream. The previous release exempts pushes by the TimeRange.Max of each deletion, but only within the
-// union of all ranges. So a stored list with unchecked deletions begins with one that has this query and covers their ranges.
+// noStreamsQuery is the query of a placeholder that earlier releases stored before unchecked deletions. It matches no
+// stream, and the decoder drops it.
 const noStreamsQuery = `{unchecked="a", unchecked="b"}`
 
 // storedExpiredEntries is expiredEntries without its methods.
@@ -29,9 +28,7 @@ type storedExpiredEntries expiredEntries
 
 // MarshalJSON implements json.Marshaler.
 func (e expiredEntries) MarshalJSON() ([]byte, error) {
-	if len(e.Unchecked) > 0 {
-		e.Deletions = append(model.Deletions{{Query: noStreamsQuery, TimeRange: e.Unchecked.GetTimeRange(), ArrivalEnd: 1}}, e.Deletions...)
-	}
+	e.Deletions = slices.Clip(e.Deletions)
 	for _, deletion := range e.Unchecked {
 		deletion.TimeRange.Min = uncheckedRangeMin
 		e.Deletions = append(e.Deletions, deletion)

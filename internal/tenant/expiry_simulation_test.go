@@ -56,7 +56,7 @@ func (s *expirySimulation) connectRegistry(registry *Registry) {
 			return deletion.TimeRange.Max, nil
 		},
 	})
-	registry.IsFeatureActive, registry.getTime = isAnyFeatureActive, func() time.Time { return s.now }
+	registry.getTime = func() time.Time { return s.now }
 }
 
 func (e *simulatedEntry) isSelectedBy(deletion model.Deletion) bool {

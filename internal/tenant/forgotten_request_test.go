@@ -5,10 +5,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/version"
 )
-
-func isAnyFeatureActive(version.Feature) bool { return true }
 
 func TestDeleteRequestOutlastsATemporaryShorterRetention(t *testing.T) {
 	const day = 24 * time.Hour
@@ -21,7 +18,6 @@ func TestDeleteRequestOutlastsATemporaryShorterRetention(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, now := newTestStore(t, buckettest.NewMemory(), ""), requestTime.Add(10*day)
-			store.IsFeatureActive = isAnyFeatureActive
 			requireNoError(t, setRetention(store, 30*day))
 			addOpenEndedRequest(t, store, 0)
 			requireNoError(t, store.FinishErasure(t.Context(), startErasure(t, store, 2*defaultCancelPeriod)))
@@ -38,7 +34,6 @@ func TestDeleteRequestOutlastsATemporaryShorterRetention(t *testing.T) {
 
 func TestPlaceholderRetentionOfACopyDoesNotExtendADeleteRequest(t *testing.T) {
 	store := newTestStore(t, buckettest.NewMemory(), "")
-	store.IsFeatureActive = isAnyFeatureActive
 	_, err := store.SuspendUnrecordedRetentions(t.Context())
 	requireNoError(t, err)
 	addOpenEndedRequest(t, store, 0)

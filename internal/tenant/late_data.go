@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/version"
 )
 
 // This file deals with the data that a writer or a copy of the bucket brings back after its request is processed.
@@ -56,10 +55,7 @@ func (r *Registry) RepeatErasure(ctx context.Context, tenant string) error {
 	return r.editTenantRequests(ctx, tenant, func(request *DeleteRequest) { request.IsProcessed = false })
 }
 
-// RulesVersionFeature gates DeleteRequest.RulesVersion.
-var RulesVersionFeature = version.Feature{Name: "the version of a deleted tenant's rules", Version: 2}
-
-// RecordRulesVersion raises the RulesVersion of the request deletionID of tenant. It requires RulesVersionFeature.
+// RecordRulesVersion raises the RulesVersion of the request deletionID of tenant.
 func (r *Registry) RecordRulesVersion(ctx context.Context, tenant, deletionID string, rulesVersion uint64) error {
 	return r.editTenantRequests(ctx, tenant, func(request *DeleteRequest) {
 		if request.ID == deletionID {

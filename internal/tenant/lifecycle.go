@@ -141,7 +141,7 @@ func (r *Registry) DeleteTenant(ctx context.Context, tenant string, now time.Tim
 		if current.State == StateDeleted {
 			t.setLifecycle(tenant, newDeletedLifecycle(current.DeleteRequests[0]))
 		} else {
-			request.Replaced = r.listReplacedRequests(current)
+			request.Replaced = listReplacedRequests(current)
 			t.setLifecycle(tenant, newDeletedLifecycle(request))
 		}
 		t.removeTenantSettings(tenant, now)

@@ -57,8 +57,6 @@ type Registry struct {
 	// StoredEntries may be set on a Store before its Start. Without it, no expiry becomes a deletion.
 	StoredEntries StoredEntries
 	logger        *slog.Logger
-	// readConfirmedTime returns the zero time with an error.
-	readConfirmedTime func(context.Context) (time.Time, error)
 	// lengthenedVersion is the version of the last pendingFence that this Registry has tried to commit.
 	lengthenedVersion atomic.Uint64
 }

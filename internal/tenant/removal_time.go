@@ -7,10 +7,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
-	"ringlog/internal/version"
 )
-
-var replacedRequestsFeature = version.Feature{Name: "the requests that the deletion of a tenant replaces", Version: 2}
 
 const (
 	// deletionPublicationTimeout bounds how long PublishBeforeTenantDeletion and recordRemovals delay a deletion.
@@ -72,10 +69,7 @@ func (r *Registry) PublishBeforeTenantDeletion(ctx context.Context, tenant strin
 }
 
 // listReplacedRequests returns DeleteRequest.Replaced for the deletion of a tenant with current.
-func (r *Registry) listReplacedRequests(current Lifecycle) *[]DeleteRequest {
-	if !r.IsFeatureActive(replacedRequestsFeature) {
-		return nil
-	}
+func listReplacedRequests(current Lifecycle) *[]DeleteRequest {
 	replaced := append([]DeleteRequest{}, current.DeleteRequests...)
 	return new(slices.DeleteFunc(replaced, func(request DeleteRequest) bool { return !request.IsIrrevocable }))
 }

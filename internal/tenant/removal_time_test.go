@@ -7,10 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
-	"ringlog/internal/version"
-	"ringlog/internal/wait"
 )
 
 func TestTenantDeletionPublishesIfOnlyTheManifestHasRemovals(t *testing.T) {
@@ -31,37 +28,34 @@ func TestTenantDeletionPublishesIfOnlyTheManifestHasRemovals(t *testing.T) {
 
 // A publication that follows the deletion then omits only the entries that the earlier request selects.
 func TestTenantDeletionKeepsTheReplacedRequestsUntilItIsProcessed(t *testing.T) {
-	for _, isActive := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			s, ctx := newExpiryStore(t), t.Context()
-			s.IsFeatureActive = func(version.Feature) bool { return isActive }
-			listQueriesAppliedBefore := func(end time.Time) (queries []string) {
-				reader := NewRegistry(s.bucket)
-				requireNoError(t, reader.Refresh(ctx))
-				for _, deletion := range reader.GetLifecycle("acme").ListIrrevocableDeletionsWithTimes() {
-					if !deletion.IsRetention && deletion.Created < end.UnixMicro() {
-						queries = append(queries, deletion.Query)
-					}
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := newExpiryStore(t), t.Context()
+		listQueriesAppliedBefore := func(end time.Time) (queries []string) {
+			reader := NewRegistry(s.bucket)
+			requireNoError(t, reader.Refresh(ctx))
+			for _, deletion := range reader.GetLifecycle("acme").ListIrrevocableDeletionsWithTimes() {
+				if !deletion.IsRetention && deletion.Created < end.UnixMicro() {
+					queries = append(queries, deletion.Query)
 				}
-				return queries
 			}
-			processRequests := func(now time.Time) {
-				started, err := s.StartErasure(ctx, now)
-				requireNoError(t, errors.Join(err, s.FinishErasure(ctx, started)))
-			}
-			const query = `{app="shop"}`
-			_, err := s.AddDeleteRequest(ctx, "acme", model.Deletion{Query: query}, time.Now())
-			requireNoError(t, err)
-			now := time.Now().Add(2 * defaultCancelPeriod)
-			processRequests(now)
-			for range 2 {
-				requireNoError(t, s.DeleteTenant(ctx, "acme", now, true))
-				checkEqual(t, map[bool][]string{false: {model.AllStreamsQuery}, true: {query}}[isActive], listQueriesAppliedBefore(now))
-			}
-			processRequests(now)
-			checkEqual(t, []string{model.AllStreamsQuery}, listQueriesAppliedBefore(now))
-		})
-	}
+			return queries
+		}
+		processRequests := func(now time.Time) {
+			started, err := s.StartErasure(ctx, now)
+			requireNoError(t, errors.Join(err, s.FinishErasure(ctx, started)))
+		}
+		const query = `{app="shop"}`
+		_, err := s.AddDeleteRequest(ctx, "acme", model.Deletion{Query: query}, time.Now())
+		requireNoError(t, err)
+		now := time.Now().Add(2 * defaultCancelPeriod)
+		processRequests(now)
+		for range 2 {
+			requireNoError(t, s.DeleteTenant(ctx, "acme", now, true))
+			checkEqual(t, []string{query}, listQueriesAppliedBefore(now))
+		}
+		processRequests(now)
+		checkEqual(t, []string{model.AllStreamsQuery}, listQueriesAppliedBefore(now))
+	})
 }
 
 func TestRemovalsAreRecordedBeforeARequestBecomesIrrevocable(t *testing.T) {
@@ -87,23 +81,5 @@ func TestRemovalsAreRecordedBeforeARequestBecomesIrrevocable(t *testing.T) {
 		time.Sleep(time.Hour)
 		s.PublishBeforeTenantDeletion(ctx, "acme", time.Now)
 		checkEqual(t, append(expected, time.Now().UnixMicro()-1), purgeTimes)
-	})
-}
-
-// Before cluster version 2, the usage omits all entries that are published after the deletion.
-func TestTenantDeletionInTheFirstClusterVersionFollowsASlowPublication(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newExpiryStore(t)
-		s.IsFeatureActive = func(version.Feature) bool { return false }
-		publicationError := errors.New("the deletion proceeds before the publication has finished")
-		s.StoredEntries.MayHaveRemovals = func(context.Context, string) bool { return true }
-		s.StoredEntries.Publish = func(ctx context.Context) error {
-			if wait.Sleep(ctx, 15*time.Second) {
-				publicationError = nil
-			}
-			return ctx.Err()
-		}
-		s.PublishBeforeTenantDeletion(t.Context(), "acme", time.Now)
-		knownbug.Expect(t, "`tenant delete` omits usage if its publication takes over 10 s", func() error { return publicationError })
 	})
 }

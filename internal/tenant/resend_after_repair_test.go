@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,8 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"ringlog/internal/bucket"
-	"ringlog/internal/logql"
 	"ringlog/internal/model"
 )
 
@@ -51,7 +48,7 @@ func TestRepairKeepsTheIdentityOfAnImport(t *testing.T) {
 	for _, query := range []string{model.AllStreamsQuery, `{app="a"}`} {
 		synctest.Test(t, func(t *testing.T) {
 			s, original := newExpiryStore(t), newExpiryDeletion(100, 1000)
-			s.IsFeatureActive, original.Query = isAnyFeatureActive, query
+			original.Query = query
 			if s.recordExpiry(original); query != model.AllStreamsQuery {
 				original.ArrivalEnd = lengtheningTime
 			}
@@ -76,9 +73,7 @@ func TestRepairPrefersAPageToAnOlderCopyOfItsDeletions(t *testing.T) {
 		s.lengthenAndCheck(t, first)
 		s.runCopier(t)
 		_, _, err := s.bucket.Get(t.Context(), expiryCopyKey, "")
-		checkEqual(t, true, errors.Is(err, bucket.ErrNotFound))
-		s.IsFeatureActive = isAnyFeatureActive
-		s.runCopier(t)
+		requireNoError(t, err)
 		s.recordExpiry(second)
 		s.lengthenAndCheck(t, second)
 		requireNoError(t, s.bucket.Delete(t.Context(), rootKey))
@@ -91,38 +86,10 @@ func TestRepairPrefersAPageToAnOlderCopyOfItsDeletions(t *testing.T) {
 func TestOwnerReplacesACopyOfLaterSettings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newExpiryStore(t)
-		s.IsFeatureActive = isAnyFeatureActive
 		later := expiryCopy{SettingsVersion: 100, Expired: map[string]expiredEntries{"acme": {Deletions: model.Deletions{newExpiryDeletion(100, 1000)}}}}
 		data, err := expiryCopyCodec.Encode(later, 1)
 		requireNoError(t, errors.Join(err, s.bucket.Put(t.Context(), expiryCopyKey, data)))
 		s.runCopier(t)
 		checkEqual(t, 0, len(s.repairLostPage(t).GetExpiryDeletions("acme")))
-	})
-}
-
-// The settings' owner is a node of the previous release, which finishes no unchecked deletion.
-func TestRepairKeepsTheIdentityOfAnImportForThePreviousRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, original := newExpiryStore(t), newExpiryDeletion(100, 1000)
-		s.recordExpiry(original)
-		s.lengthenAndCheck(t, original)
-		reader := s.repairLostPage(t)
-		go func() { _ = s.Run(t.Context(), new(followerCluster)) }()
-		time.Sleep(2 * recordReportInterval)
-		requireNoError(t, reader.Refresh(t.Context()))
-		requireNoError(t, checkImportExemption(original, reader.GetExpiryDeletions("acme")))
-		data, err := json.Marshal(reader.content.Load().getExpiredEntries("acme"))
-		requireNoError(t, err)
-		var previous storedExpiredEntries
-		requireNoError(t, json.Unmarshal(data, &previous))
-		// These are the steps of the previous release's distributor.
-		checkEqual(t, true, previous.Deletions.GetTimeRange().Contains(importTimestamp))
-		exclusions, err := logql.CompileDeletions(previous.Deletions)
-		requireNoError(t, err)
-		expected, resent := model.Entry{Timestamp: importTimestamp}, []model.Entry{{Timestamp: importTimestamp}}
-		checkEqual(t, false, exclusions.Contains(nil, &expected))
-		expected.ExemptFromExpiry(original.ArrivalEnd)
-		exclusions.ExemptEntries(model.Run{Entries: resent})
-		checkEqual(t, expected.Origin, resent[0].Origin)
 	})
 }

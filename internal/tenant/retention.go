@@ -155,14 +155,6 @@ func checkNotShortened(before, after *registryContent, tenants []string) error {
 	return NewUnconfirmedError("this shortens the retention %s, which deletes the older lines", strings.Join(changes, ", "))
 }
 
-// readShorteningTime returns the confirmed time, or else the zero time. An unknown expiry then counts as later than the change.
-func (r *Registry) readShorteningTime(ctx context.Context) (confirmedTime time.Time) {
-	if r.readConfirmedTime != nil {
-		confirmedTime, _ = r.readConfirmedTime(ctx)
-	}
-	return confirmedTime
-}
-
 // UpdateOverrides replaces the overrides of tenant, which take precedence over the configuration file, with the result
 // of modify. modify may be called several times, and must be idempotent. A shorter retention needs isConfirmed.
 // keys names the values that modify sets or removes; the default is all.
@@ -172,10 +164,6 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 	}
 	if len(keys) == 0 {
 		keys = overrideKeys
-	}
-	var confirmedTime time.Time
-	if isConfirmed {
-		confirmedTime = r.readShorteningTime(ctx)
 	}
 	err := r.update(ctx, func(t *transaction) error {
 		before := t.registryContent
@@ -194,7 +182,6 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 			overrides[tenant] = next
 		}
 		if isConfirmed {
-			t.recordShortening(&before, tenant, confirmedTime)
 			return nil
 		}
 		return checkNotShortened(&before, &t.registryContent, []string{tenant})

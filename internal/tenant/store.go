@@ -47,11 +47,9 @@ type Config struct {
 	Bucket     bucket.Bucket
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// ReadExpiries, if not nil, is called before each change that lengthens a retention. It requires GetTime and
-	// ReadConfirmedTime, which are Now and ConfirmTime of clock.Clock.
-	ReadExpiries      ExpiryReader
-	GetTime           func() time.Time
-	ReadConfirmedTime func(context.Context) (time.Time, error)
+	// ReadExpiries, if not nil, is called before each change that lengthens a retention. It requires GetTime.
+	ReadExpiries ExpiryReader
+	GetTime      func() time.Time
 	// FenceExpiries, if not nil, is called after each change that lengthens a retention.
 	FenceExpiries ExpiryFencer
 	// AddUnreservedBytes, if not nil, is that of memory.Manager.
@@ -93,7 +91,7 @@ func NewStore(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{Registry: NewRegistry(config.Bucket), config: config, refreshRequests: wait.NewSignal()}
 	s.fenceExpiries, s.logger = config.FenceExpiries, config.Logger
-	s.readExpiries, s.getTime, s.readConfirmedTime = config.ReadExpiries, config.GetTime, config.ReadConfirmedTime
+	s.readExpiries, s.getTime = config.ReadExpiries, config.GetTime
 	s.reloadErrors = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "ringlog_settings_reload_errors_total",
 		Help: "Failed reloads of tenant settings, by source (file, bucket). The previous settings stay in effect.",

@@ -83,7 +83,7 @@ func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) e
 		if err := modify(last); err != nil {
 			return nil, err
 		}
-		r.recordEarlierRetentions(last, content)
+		last.recordEarlierRetentions(content)
 		if tenants := last.findLengthenedTenants(content); tenants != nil {
 			if required = r.prepareLengthening(last, tenants, finished); required != nil {
 				last = &transaction{registryContent: *content}

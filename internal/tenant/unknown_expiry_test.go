@@ -23,7 +23,6 @@ func TestUnknownExpiryDeletesNothing(t *testing.T) {
 		for _, retention := range []time.Duration{time.Minute, time.Second} {
 			requireNoError(t, setAcmeRetention(s.Store, retention))
 		}
-		checkEqual(t, shortening{now.UnixMicro(), Duration(time.Minute)}, s.content.Load().getExpiredEntries("acme").Shortening)
 		s.lengthenAndCheck(t)
 	}
 }
@@ -139,7 +138,7 @@ func TestDeletionOfARepairAppliesOnlyAfterAPublicationAndASearch(t *testing.T) {
 	})
 }
 
-func TestUncheckedDeletionIsStoredAsAnEmptyRangeForThePreviousRelease(t *testing.T) {
+func TestUncheckedDeletionIsStoredAsAnEmptyRange(t *testing.T) {
 	checked, unchecked := newExpiryDeletion(100, 1000), newExpiryDeletion(200, 2000)
 	expected := expiredEntries{Deletions: model.Deletions{checked}, Unchecked: model.Deletions{unchecked}, MinVersion: 3}
 	data, err := json.Marshal(expected)
@@ -150,7 +149,14 @@ func TestUncheckedDeletionIsStoredAsAnEmptyRangeForThePreviousRelease(t *testing
 
 	var previous storedExpiredEntries
 	requireNoError(t, json.Unmarshal(data, &previous))
-	checkEqual(t, false, previous.Deletions[2:].Overlaps(model.AllTime))
+	checkEqual(t, false, previous.Deletions[1:].Overlaps(model.AllTime))
+	placeholder := model.Deletion{Query: noStreamsQuery, TimeRange: unchecked.TimeRange, ArrivalEnd: 1}
+	previous.Deletions = append(model.Deletions{placeholder}, previous.Deletions...)
+	data, err = json.Marshal(previous)
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(data, &decoded))
+	checkEqual(t, expected, decoded)
+
 	later := newExpiryDeletion(150, 3000)
 	previous.Deletions = append(previous.Deletions, later)
 	data, err = json.Marshal(previous)

@@ -25,7 +25,6 @@ func (n *node) endRetention(previous time.Duration) error {
 	firstSparedTimestamp := int64(math.MaxInt64)
 	store, err := tenant.NewStore(tenant.Config{
 		Bucket: buckettest.NewMemory(), ReadExpiries: n.catalog.ReadExpiries, GetTime: w.getTime, Logger: slog.New(slog.DiscardHandler),
-		ReadConfirmedTime: func(context.Context) (time.Time, error) { return w.getTime(), nil },
 	})
 	if err != nil {
 		return err

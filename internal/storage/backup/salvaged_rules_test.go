@@ -14,8 +14,8 @@ import (
 	"ringlog/internal/tenant"
 )
 
-// The copy has the rules from before a change of the owner, and the settings from after it. Before tenant.RulesVersionFeature, an
-// erasure records no version of the rules.
+// The copy has the rules from before a change of the owner, and the settings from after it. An erasure
+// under cluster version 1 has recorded no version of the rules.
 func TestSalvageRemovesRulesFromBeforeADeletionAtAnyClusterVersion(t *testing.T) {
 	salvageRules := func(isFinalized bool) error {
 		copied, ctx := buckettest.NewMemory(), t.Context()
