@@ -20,7 +20,7 @@ func TestPartialEncoding(t *testing.T) {
 	}
 	for function, leaf := range map[string]*logql.Leaf{
 		"stdvar_over_time": parseLeaf("stdvar_over_time"), "last_over_time": parseLeaf("last_over_time"),
-		"rate_counter": parseLeaf("rate_counter").WithoutCounterOrder(), "ordered_rate_counter": parseLeaf("rate_counter"),
+		"ordered_rate_counter": parseLeaf("rate_counter"),
 	} {
 		requireGolden := func(partial *logql.Partial, err error) (encoded []byte) {
 			t.Helper()

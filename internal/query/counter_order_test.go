@@ -12,15 +12,11 @@ import (
 	"ringlog/internal/query"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
-	"ringlog/internal/version"
 )
 
 // newResetCounterCluster stores the samples 99 | 100, 0 | 1, of which the second and the third have one timestamp.
-func newResetCounterCluster(t *testing.T, active version.Cluster) *testCluster {
-	c := newTestCluster(t, 3, func(config *query.Config) {
-		config.Versions = version.NewGate(version.Supported)
-		config.Versions.RaiseVersion(active)
-	})
+func newResetCounterCluster(t *testing.T) *testCluster {
+	c := newTestCluster(t, 3)
 	for index, value := range []int{99, 100, 0, 1} {
 		c.pushCounterSample(index%partitionCount, (index+1)/2, value, int64(1+index))
 	}
@@ -42,7 +38,7 @@ func (c *testCluster) requireCounterRate(state string, expected float64) {
 }
 
 func TestCounterRateOrdersEqualTimestampsByFirstArrival(t *testing.T) {
-	c := newResetCounterCluster(t, 2)
+	c := newResetCounterCluster(t)
 	// The increase is 2 in 2 s. The gap of 1 s before the first sample adds half of the average interval.
 	const expected = 2 * (2 + 1.0/3) / 2 / 3
 	c.requireCounterRate("unflushed", expected)
@@ -58,21 +54,14 @@ func TestCounterRateOrdersEqualTimestampsByFirstArrival(t *testing.T) {
 	c.requireCounterRate("compacted and resent", expected)
 }
 
-// Workers of cluster version 1 send no entry order, so the samples are 99 | 0, 100 | 1.
-func TestCounterRateUsesThePartialsOfClusterVersion1UntilTheUpgradeIsFinalized(t *testing.T) {
-	newResetCounterCluster(t, 1).requireCounterRate("unflushed", 101*(2+1.0/3)/2/3)
-}
-
 // The samples and the memory are an eighth of 800,000 and of 256 MiB.
-func TestCounterRateTakesAsManySamplesAsInClusterVersion1(t *testing.T) {
+func TestCounterRateTakesManySamples(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const sampleCount, samplesPerPush = 100_000, 10_000
-	queryRate := func(active version.Cluster) error {
+	knownbug.Expect(t, "A counter rate over many samples gets 400", func() error {
 		c := newTestCluster(t, 3, disableHedges, func(config *query.Config) {
 			config.Memory, config.Timeout = memorytest.NewManager(t, smallLimitBytes), 10*time.Minute
-			config.Versions = version.NewGate(version.Supported)
-			config.Versions.RaiseVersion(active)
 		})
 		for first := 0; first < sampleCount; first += samplesPerPush {
 			run := model.Run{Key: newKey("app", "web")}
@@ -84,10 +73,8 @@ func TestCounterRateTakesAsManySamplesAsInClusterVersion1(t *testing.T) {
 		c.flushAll(0)
 		_, err := c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(`rate_counter({app="web"} | logfmt | unwrap n [1h])`))
 		if err != nil && status.GetCode(err) != status.InvalidArgument {
-			t.Fatalf("cluster version %d: the query returned %v, expected a result or status 400", active, err)
+			t.Fatalf("the query returned %v, expected a result or status 400", err)
 		}
 		return err
-	}
-	mustSucceed(0, queryRate(1))
-	knownbug.Expect(t, "A counter rate over many samples gets 400", func() error { return queryRate(2) })
+	})
 }

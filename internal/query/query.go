@@ -77,7 +77,7 @@ func New(config Config) *Services {
 	logs.RegisterProcedures(taskRunner)
 	labels.RegisterProcedures(taskRunner)
 	metricsConfig := metrics.Config{
-		MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache, NewSum: labels.NewSum, Versions: config.Versions,
+		MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache, NewSum: labels.NewSum,
 	}
 	metrics.RegisterProcedures(taskRunner, metricsConfig)
 	coordinator := plan.NewCoordinator(config.Config)

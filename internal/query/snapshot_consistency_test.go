@@ -23,7 +23,6 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
-	"ringlog/internal/version"
 )
 
 var wholeDaySteps = logql.Steps{Start: totalsStart, End: totalsStart + totalsWorldHours*hourNanoseconds, Step: hourNanoseconds}
@@ -70,25 +69,18 @@ func TestCountInPartsCountsCachedMatchesOnce(t *testing.T) {
 	}
 }
 
-// A worker of cluster version 1 would count the cached matches after the end of its cell too.
-func TestObjectThatOutlastsACellUsesCachedMatchesOnlyFromClusterVersion2(t *testing.T) {
+func TestObjectThatOutlastsACellUsesCachedMatches(t *testing.T) {
 	t.Parallel()
-	for _, active := range []version.Cluster{1, 2} {
-		w := newMetricWorld(t, 1, nil, func(config *query.Config) {
-			config.Versions = version.NewGate(version.Supported)
-			config.Versions.RaiseVersion(active)
-		})
-		for index := range 8 {
-			w.sendPush(w.generatePush(1, time.Duration(index)*time.Second, time.Nanosecond), 0)
-		}
-		w.flushPartition(0, 0)
-		w.publishRun(0, roundLayout)
-		const text = `sum(count_over_time({env="prod"} |= "word" [1m]))`
-		w.checkQuery(t, text, logql.Steps{Start: testStart + 50e9, End: testStart + 50e9})
-		statistics := w.checkQuery(t, text, logql.Steps{Start: testStart + 4e9, End: testStart + 4e9})
-		if isScanned := statistics.ProcessedLines > 0; isScanned != (active == 1) {
-			t.Errorf("cluster version %d: the query scanned %d lines", active, statistics.ProcessedLines)
-		}
+	w := newMetricWorld(t, 1, nil)
+	for index := range 8 {
+		w.sendPush(w.generatePush(1, time.Duration(index)*time.Second, time.Nanosecond), 0)
+	}
+	w.flushPartition(0, 0)
+	w.publishRun(0, roundLayout)
+	const text = `sum(count_over_time({env="prod"} |= "word" [1m]))`
+	w.checkQuery(t, text, logql.Steps{Start: testStart + 50e9, End: testStart + 50e9})
+	if statistics := w.checkQuery(t, text, logql.Steps{Start: testStart + 4e9, End: testStart + 4e9}); statistics.ProcessedLines > 0 {
+		t.Errorf("the query scanned %d lines, expected 0", statistics.ProcessedLines)
 	}
 }
 

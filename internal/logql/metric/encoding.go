@@ -81,8 +81,8 @@ func (s *summary) appendBinary(data []byte, kind statistic) []byte {
 		data = d.Squares.appendBinary(d.Sum.appendBinary(data))
 	case statisticFirst, statisticLast:
 		data = d.Order.appendBinary(appendIntegers(appendText(data, d.Stream), d.Timestamp))
-	case statisticQuantile, statisticValueOrderedCounterRate:
-		data = appendIntegers(appendFloats(data, d.Values), d.Timestamps...)
+	case statisticQuantile:
+		data = appendFloats(data, d.Values)
 	case statisticCounterRate:
 		data = appendText(appendIntegers(appendFloats(data, d.Values), d.Timestamps...), d.Stream)
 		for _, order := range d.Orders {
@@ -210,13 +210,13 @@ func (d *partialDecoder) readSummary(s *summary, kind statistic) {
 	case statisticFirst, statisticLast:
 		detail.Stream, detail.Timestamp = d.readText(), d.readInteger()
 		detail.Order = d.readOrder()
-	case statisticQuantile, statisticValueOrderedCounterRate, statisticCounterRate:
+	case statisticQuantile, statisticCounterRate:
 		detail.Values, detail.Timestamps = d.readFloats(detail.Values), detail.Timestamps[:0]
 		d.require(int64(len(detail.Values)) == s.Count)
-		for kind.isCounterRate() && len(detail.Timestamps) < len(detail.Values) {
-			detail.Timestamps = append(detail.Timestamps, d.readInteger())
-		}
 		if kind == statisticCounterRate {
+			for range detail.Values {
+				detail.Timestamps = append(detail.Timestamps, d.readInteger())
+			}
 			d.readSampleOrders(detail)
 		}
 	default:

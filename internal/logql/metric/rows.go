@@ -24,7 +24,7 @@ func (p *Partial) AddRows(rows *block.Rows) error {
 	// The timestamps do not matter if the block lies in one pane.
 	bounds := rows.GetTimeBounds()
 	paneIndex, remaining := p.grid.getPane(bounds.Min)
-	if paneIndex < 0 || uint64(bounds.Max-bounds.Min) >= remaining || p.leaf.statistic.isCounterRate() {
+	if paneIndex < 0 || uint64(bounds.Max-bounds.Min) >= remaining || p.leaf.statistic == statisticCounterRate {
 		if err := rows.Load(block.PartTimestamps); err != nil {
 			return err
 		}

@@ -97,10 +97,6 @@ func (p *Partial) addPaneSamples(rows *block.Rows, pane *summary, paneRows []uin
 		for _, row := range paneRows {
 			pane.add(kind, getRowSample(rows, row, values))
 		}
-	case statisticValueOrderedCounterRate:
-		for _, row := range paneRows {
-			pane.add(kind, sample{value: values[row], timestamp: rows.Timestamps[row]})
-		}
 	case statisticFirst, statisticLast:
 		pane.addEndpoints(kind, rows, paneRows, values)
 	default:

@@ -11,17 +11,6 @@ func (l *Leaf) DependsOnOrder() bool {
 	return l.statistic == statisticFirst || l.statistic == statisticLast || l.statistic == statisticCounterRate
 }
 
-// WithoutCounterOrder returns l as cluster version 1 computes it, whose partials lack the entry order of a counter's samples.
-// rate_counter then orders equal timestamps by value.
-func (l *Leaf) WithoutCounterOrder() *Leaf {
-	if l.statistic != statisticCounterRate {
-		return l
-	}
-	leaf := *l
-	leaf.statistic = statisticValueOrderedCounterRate
-	return &leaf
-}
-
 // RemoveDuplicates reverses the addition of the entries of duplicates, a partial of the same leaf and steps. p must keep another copy
 // of each, so no extreme and no infinity disappears. The leaf must not depend on order.
 func (p *Partial) RemoveDuplicates(duplicates *Partial) error {

@@ -24,14 +24,11 @@ const (
 	statisticFirst
 	statisticLast
 	statisticQuantile
-	// statisticValueOrderedCounterRate is that of Leaf.WithoutCounterOrder.
-	statisticValueOrderedCounterRate
+	_ // An encoded partial has the number of its statistic, so the number of a deleted one stays unused.
 	statisticCounterRate
 )
 
 func (s statistic) needsDetail() bool { return s >= statisticSum }
-
-func (s statistic) isCounterRate() bool { return s >= statisticValueOrderedCounterRate }
 
 // summary holds what one statistic needs of a set of samples. Adding and merging are associative and commutative.
 // The zero value is empty.
@@ -79,13 +76,10 @@ func (d *detail) addOrder(next sample) {
 	d.Orders = append(d.Orders, sampleOrder{offset, next.order})
 }
 
-// getCounterSample returns the listed sample with index. It has a stream and an order only if d has Orders.
+// getCounterSample returns the listed sample with index.
 func (d *detail) getCounterSample(index int) sample {
-	listed := sample{value: d.Values[index], timestamp: d.Timestamps[index]}
-	if len(d.Orders) > 0 {
-		listed.stream, listed.order = d.getStreamKey(d.Orders[index]), d.Orders[index].entryOrder
-	}
-	return listed
+	order := d.Orders[index]
+	return sample{d.Values[index], d.Timestamps[index], d.getStreamKey(order), order.entryOrder}
 }
 
 // sample is a value with the identity that orders it.
@@ -159,8 +153,6 @@ func (s *summary) add(kind statistic, next sample) {
 		s.addEndpoint(kind, next)
 	case statisticCounterRate:
 		s.Detail.addOrder(next)
-		fallthrough
-	case statisticValueOrderedCounterRate:
 		s.Detail.Timestamps = append(s.Detail.Timestamps, next.timestamp)
 		s.Detail.Values = append(s.Detail.Values, next.value)
 	case statisticQuantile:

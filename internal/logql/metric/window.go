@@ -17,7 +17,7 @@ func (p *Partial) newWindowFunction(panes []summary) windowFunction {
 		return newSelectionWindow(panes, l.node.Quantile)
 	case l.statistic == statisticQuantile:
 		return newQuantileWindow(panes, l.node.Quantile)
-	case l.statistic.isCounterRate():
+	case l.statistic == statisticCounterRate:
 		return newCounterWindow(panes, l.node.Range)
 	default:
 		return newSummaryWindow(panes, l.statistic, l.divisor)

@@ -144,14 +144,11 @@ func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, scope w
 		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries, MinBatchWeight: minBatchWeight,
 		Prepare: func(indexes []int, _ int) *scanParameters {
 			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers, IsBase: true}
-			allowsCachedMatches := l.config.Versions.IsActive(matchEndFeature) || !slices.ContainsFunc(indexes, func(index int) bool {
-				return l.base[index].Section.Summary.TimeRange.Max > scope.TimeRange.Max
-			})
 			for _, index := range indexes {
 				object := l.base[index].Section.Object
 				if usesSummaries {
 					parameters.Summaries = append(parameters.Summaries, block.Extent{Offset: object.SummaryOffset, Length: object.SummaryLength})
-				} else if hasLineFilter && allowsCachedMatches {
+				} else if hasLineFilter {
 					// Only the parts of rounds have a placement key. Dashboards repeat their queries over those.
 					parameters.CachesMatches = append(parameters.CachesMatches, object.PlacementKey != 0)
 				}

@@ -14,7 +14,7 @@ import (
 
 // aggregateLeaf returns the aggregate with name. The query's earlier leaves take finishedBytes.
 func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, name leafName, finishedBytes int64) (*logql.Partial, error) {
-	leaf := name.getLeaf(request.Query)
+	leaf := request.Query.Metric.Leaves()[name.Index]
 	scope := wire.NewCell(leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps).Intersect(request.retainedRange))
 	// merged holds the parts that were scanned, and rolledUp the totals of roll-ups.
 	var merged *logql.Partial

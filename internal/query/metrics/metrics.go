@@ -41,7 +41,6 @@ import (
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/status"
-	"ringlog/internal/version"
 )
 
 // DefaultMaxSeries is the default of Config.MaxSeries.
@@ -63,8 +62,6 @@ type Config struct {
 	DiskCache *diskcache.Cache
 	// NewSum serves the tasks of ComputeSum.
 	NewSum SumFactory
-	// Versions is required by a Service.
-	Versions *version.Gate
 }
 
 func (c Config) getLimits(checkpoint func() error) logql.Limits {
@@ -85,8 +82,6 @@ type Request struct {
 	SkipsCachedResults bool
 	// retainedRange is getTimeRange without the expired part, so that all leaves have one cutoff.
 	retainedRange model.TimeRange
-	// hasCounterOrder is leafName.HasCounterOrder for all leaves.
-	hasCounterOrder bool
 }
 
 // Result is the answer to a Request.
@@ -122,7 +117,6 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 		return Result{}, err
 	}
 	request.CurrentTime = cmp.Or(request.CurrentTime, s.coordinator.GetCurrentTime())
-	request.hasCounterOrder = s.config.Versions.IsActive(counterOrderFeature)
 	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
 	needsPasses := false
 	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) (err error) {
@@ -160,7 +154,7 @@ func (r *Request) getTimeRange() model.TimeRange {
 func (r *Request) getLeafName(index int) leafName {
 	return leafName{
 		Query: r.Query.GetCanonical(r.CurrentTime), Index: index, Steps: r.Steps, SkipsCachedResults: r.SkipsCachedResults,
-		HasCounterOrder: r.hasCounterOrder,
+		HasCounterOrder: true,
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/storage/summary"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 )
 
 const (
@@ -54,23 +53,8 @@ type leafName struct {
 	IsReduced bool `cbor:"5,keyasint,omitempty"`
 	// SkipsCachedResults is as in Request.
 	SkipsCachedResults bool `cbor:"6,keyasint,omitempty"`
-	// HasCounterOrder means that counterOrderFeature is active.
+	// HasCounterOrder is always true. Without it, a worker of the previous release omits the entry order of rate_counter.
 	HasCounterOrder bool `cbor:"7,keyasint,omitempty" since:"2"`
-}
-
-// matchEndFeature means that every worker cuts cached matches at the end of its cell.
-var matchEndFeature = version.Feature{Name: "cached matches that outlast a cell", Version: 2}
-
-// counterOrderFeature adds the entry order to the samples of rate_counter.
-var counterOrderFeature = version.Feature{Name: "the entry order in rate_counter", Version: 2}
-
-// getLeaf requires that n.Index is a leaf of query.
-func (n leafName) getLeaf(query *logql.Query) *logql.Leaf {
-	leaf := query.Metric.Leaves()[n.Index]
-	if !n.HasCounterOrder {
-		return leaf.WithoutCounterOrder()
-	}
-	return leaf
 }
 
 func (n leafName) parseLeaf() (*logql.Leaf, error) {
@@ -81,7 +65,7 @@ func (n leafName) parseLeaf() (*logql.Leaf, error) {
 	if parsed.Metric == nil || n.Index < 0 || n.Index >= len(parsed.Metric.Leaves()) {
 		return nil, status.Errorf(status.InvalidArgument, "query has no leaf with index %d", n.Index)
 	}
-	return n.getLeaf(parsed), n.Steps.Validate()
+	return parsed.Metric.Leaves()[n.Index], n.Steps.Validate()
 }
 
 type scanParameters struct {
