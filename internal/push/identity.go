@@ -10,12 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/model"
-	"ringlog/internal/version"
 )
-
-// IdentityFeature covers the reference limits, plausibleTimestamps, Batch.UntimedHash and Request.Nonce. Without it, a push gets the
-// identities that the nodes of the previous release give to its other attempts.
-var IdentityFeature = version.Feature{Name: "the identity that is independent of limits and arrival times", Version: 2}
 
 // runBuffers is the memory that buildRuns reuses.
 type runBuffers struct {
@@ -66,7 +61,7 @@ func (b *builder) assignOrigins(request *Request, origin uint64) {
 		hasFineTimestamp := request.KeyHash == 0 && slices.ContainsFunc(entries, hasSubMillisecondDigits)
 		// The digits of an unset time, or of one in the wrong unit, say nothing about the clock of the plausible timestamps.
 		hasFineClock := hasFineTimestamp && slices.ContainsFunc(entries, func(entry model.Entry) bool {
-			return request.UsesEarlierIdentity || plausibleTimestamps.Contains(entry.Timestamp) && hasSubMillisecondDigits(entry)
+			return plausibleTimestamps.Contains(entry.Timestamp) && hasSubMillisecondDigits(entry)
 		})
 		for i := range entries {
 			needsOrigin := !hasFineClock && (!hasFineTimestamp || plausibleTimestamps.Contains(entries[i].Timestamp))
@@ -105,7 +100,7 @@ func (b *builder) fillMissingTimestamps(request *Request) {
 			entry.Timestamp, entry.Origin = b.defaultTimestamp, cmp.Or(request.Nonce, entry.Origin)
 		}
 		if missingCount > 0 {
-			if request.KeyHash != 0 && !request.UsesEarlierIdentity {
+			if request.KeyHash != 0 {
 				b.batch.UntimedHash = run.Entries[0].Origin
 			}
 			sortByTimestamp(run.Entries)

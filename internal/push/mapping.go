@@ -30,11 +30,6 @@ type Mapping struct {
 	DefaultTimestamp int64 `cbor:"5,keyasint,omitempty" since:"2"`
 }
 
-// CanForward reports whether every node decodes r alike. The previous release lacks Mapping.DefaultTimestamp.
-func (r *Request) CanForward() bool {
-	return !r.UsesEarlierIdentity || r.getDefaultTimestamp() == missingTimestamp
-}
-
 func (r *Request) getDefaultTimestamp() int64 {
 	if r.Mapping == nil {
 		return missingTimestamp

@@ -11,9 +11,6 @@ const (
 // decodeMessage collects the entries of message under limits. It returns their content hash if that needs the reference limits, and
 // otherwise 0. It decodes message again only if limits differ from those, and one of the two truncates an entry.
 func (d *Decoder) decodeMessage(request *Request, message []byte, limits Limits) (contentHash uint64, err error) {
-	if request.UsesEarlierIdentity {
-		return 0, d.decodeWithLimits(request, message, limits)
-	}
 	reference := limits
 	reference.MaxMetadataBytes, reference.MaxMetadataPairs = referenceMetadataBytes, referenceMetadataPairs
 	// The other formats reject a long line, and hash all of it.

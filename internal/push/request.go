@@ -108,8 +108,6 @@ type Request struct {
 	Body  []byte
 	// Mapping may be nil.
 	Mapping *Mapping
-	// UsesEarlierIdentity is set unless IdentityFeature was active on the node that received the push from the client.
-	UsesEarlierIdentity bool
 }
 
 // ParseLokiHeaders returns the format and encoding that a Loki push declares.
@@ -170,9 +168,9 @@ func HashIdempotencyKey(key string) uint64 {
 }
 
 // GenerateNonce returns the Nonce of r, which separates equal pushes that get one Arrival on different nodes. It is 0 for a push with a
-// key, whose resends need the same origin, and while a node of the previous release may decode r. It is never a result of getLevelOrigin.
+// key, whose resends need the same origin. It is never a result of getLevelOrigin.
 func (r *Request) GenerateNonce() uint64 {
-	if r.KeyHash != 0 || r.UsesEarlierIdentity {
+	if r.KeyHash != 0 {
 		return 0
 	}
 	return rand.Uint64() | 1<<63

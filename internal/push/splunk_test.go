@@ -71,9 +71,6 @@ func TestSplunkTimeParameterAppliesToEventsWithoutATime(t *testing.T) {
 		_, err := ParseMapping(SplunkRaw, "", "time="+text)
 		checkEqual(t, true, err != nil)
 	}
-	checkEqual(t, true, raw.CanForward())
-	raw.UsesEarlierIdentity = true
-	checkEqual(t, false, raw.CanForward())
 }
 
 func FuzzSplunkEvents(f *testing.F) { fuzzEvents(f, SplunkEvents, strings.Join(splunkExample, "\n")) }

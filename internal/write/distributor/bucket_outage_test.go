@@ -17,7 +17,6 @@ import (
 
 func TestKeyedPushWithoutTimestampsIsAcceptedWithoutTheBucket(t *testing.T) {
 	c, store := startCluster(t, 3), buckettest.NewMemory()
-	c.setClusterVersion(push.IdentityFeature.Version)
 	for _, node := range c.nodes {
 		node.config.ResolveArrival = firstarrival.New(firstarrival.Config{Bucket: store}).ResolveArrival
 	}

@@ -166,8 +166,6 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	state := d.getTenant(request.Tenant)
 	j := &pushJob{state: state, bodyBytes: max(request.ContentLength, 0), request: push.Request{
 		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey), Mapping: request.Mapping,
-		// The version.Gate of a new node is raised only after its first ring is published.
-		UsesEarlierIdentity: d.config.Rings.Current().GetClusterVersion() < push.IdentityFeature.Version,
 	}, batching: request.Batching}
 	defer func() { d.countRefusedBytes(j, err) }()
 	burst, err := d.checkRate(j)
@@ -242,7 +240,7 @@ func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, bu
 
 // route processes a push here or on one of the tenant's distributors.
 func (d *Distributor) route(ctx context.Context, j *pushJob) (push.Rejection, error) {
-	if target, isRemote := d.selectDistributor(d.config.Rings.Current(), j); isRemote && j.request.CanForward() && j.repeats == nil {
+	if target, isRemote := d.selectDistributor(d.config.Rings.Current(), j); isRemote && j.repeats == nil {
 		return d.forward(ctx, target, j)
 	}
 	return d.process(ctx, j)

@@ -25,7 +25,6 @@ import (
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
-	"ringlog/internal/version"
 	"ringlog/internal/write/admission"
 )
 
@@ -341,18 +340,15 @@ func TestTenantMetricsAreBoundedAndExpire(t *testing.T) {
 	checkEqual(t, 0, len(node.listTenants()))
 }
 
-func TestPushWithADefaultTimestampIsForwardedOnlyFromClusterVersion2(t *testing.T) {
+func TestPushWithADefaultTimestampIsForwarded(t *testing.T) {
 	c := startCluster(t, 12)
 	nonMember := c.getNonMember()
 	nonMember.forwardHedgeDelay = time.Minute // No hedge on a slow machine.
 	mapping, err := push.ParseMapping(push.SplunkRaw, "", fmt.Sprintf("label=service_name=web&time=%d", time.Now().Unix()))
 	checkNoError(t, err)
-	for index, expected := range []*testNode{nonMember, c.listTargets(nonMember)[0]} {
-		c.setClusterVersion(version.Cluster(1 + index))
-		request := newRequest([]byte("line"))
-		request.Format, request.Mapping = push.SplunkRaw, mapping
-		_, err := nonMember.Push(t.Context(), request)
-		checkNoError(t, err)
-		checkEqual(t, expected.config.NodeID, c.getStored()[index].node)
-	}
+	request := newRequest([]byte("line"))
+	request.Format, request.Mapping = push.SplunkRaw, mapping
+	_, err = nonMember.Push(t.Context(), request)
+	checkNoError(t, err)
+	checkEqual(t, c.listTargets(nonMember)[0].config.NodeID, c.getStored()[0].node)
 }

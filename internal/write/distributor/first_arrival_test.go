@@ -9,12 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/block"
-	"ringlog/internal/model"
 	"ringlog/internal/push"
-	"ringlog/internal/ring"
-	"ringlog/internal/ring/ringtest"
-	"ringlog/internal/version"
 	"ringlog/internal/write/admission"
 )
 
@@ -24,14 +19,9 @@ func newKeyedRequest(format push.Format, body string) Request {
 	return request
 }
 
-func (c *testCluster) setClusterVersion(active version.Cluster) {
-	c.rings.Set(ringtest.Modify(c.t, c.rings.Current(), func(state *ring.State) { state.ClusterVersion = active }))
-}
-
 func TestI9PushesThatWaitForTheBucketLeaveTheWindowToOthers(t *testing.T) {
 	const pushCount = 100
 	c := startCluster(t, 12)
-	c.setClusterVersion(push.IdentityFeature.Version)
 	var waitingCount atomic.Int64
 	recovered := make(chan struct{})
 	for _, node := range c.nodes {
@@ -59,20 +49,14 @@ func TestI9PushesThatWaitForTheBucketLeaveTheWindowToOthers(t *testing.T) {
 	checkEqual(t, []int{pushCount, pushCount + 1}, []int{int(waitingCount.Load()), len(c.readLines())})
 }
 
-func TestI1IdentityFollowsTheClusterVersionInForwardedPushes(t *testing.T) {
+func TestI1ForwardedPushHasTheIdentityOfALocalOne(t *testing.T) {
 	c := startCluster(t, 12)
 	c.limits.MaxMetadataBytes = 256 << 10
-	body := fmt.Sprintf(`{"streams":[{"stream":{"app":"a"},"values":[["%d","line",{"stack":%q}]]}]}`, time.Now().UnixNano(), strings.Repeat("x", 100_000))
-	for _, active := range []version.Cluster{1, 2} {
-		c.setClusterVersion(active)
-		for _, node := range []*testNode{c.getMembers()[0], c.getNonMember()} {
-			_, err := node.Push(t.Context(), newKeyedRequest(push.LokiJSON, body))
-			checkNoError(t, err)
-			origins := map[uint64]bool{}
-			for _, stored := range c.getStored() {
-				c.visitEntries([]block.Source{block.NewRecordSource(stored.Payload)}, func(entry model.Entry) { origins[entry.Origin] = true })
-			}
-			checkEqual(t, int(active), len(origins))
-		}
+	body := fmt.Sprintf(`{"streams":[{"stream":{"app":"a"},"values":[["%d","line",{"stack":%q}]]}]}`,
+		time.Now().UnixNano(), strings.Repeat("x", 100_000))
+	for _, node := range []*testNode{c.getMembers()[0], c.getNonMember()} {
+		_, err := node.Push(t.Context(), newKeyedRequest(push.LokiJSON, body))
+		checkNoError(t, err)
+		checkEqual(t, 1, c.countOrigins(c.getStored()))
 	}
 }

@@ -82,7 +82,7 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
 		SettingsVersion: j.settingsVersion, Batching: j.batching, Mapping: j.request.Mapping,
-		UsesCurrentIdentity: !j.request.UsesEarlierIdentity, FirstArrival: j.firstArrival, Report: d.getForwardedReport(j.state),
+		UsesCurrentIdentity: true, FirstArrival: j.firstArrival, Report: d.getForwardedReport(j.state),
 		SenderCountsRefusals: true, Nonce: j.request.Nonce,
 	})
 	var payload []byte
@@ -141,7 +141,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body, Mapping: header.Mapping,
-		UsesEarlierIdentity: !header.UsesCurrentIdentity, Nonce: header.Nonce,
+		Nonce: header.Nonce,
 	}, batching: header.Batching, settingsVersion: header.SettingsVersion, firstArrival: header.FirstArrival}
 	if header.Report != nil {
 		d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { limiter.ApplyForwardedReport(*header.Report) })

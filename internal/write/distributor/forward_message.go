@@ -24,16 +24,15 @@ type forwardHeader struct {
 	SettingsVersion uint64          `cbor:"7,keyasint,omitempty"`
 	Batching        quorum.Batching `cbor:"8,keyasint,omitempty"`
 	Mapping         *push.Mapping   `cbor:"9,keyasint,omitempty"`
-	// UsesCurrentIdentity is the negation of push.Request.UsesEarlierIdentity. FirstArrival and forwardResponse.UntimedHash require it.
+	// UsesCurrentIdentity is always set. Without it, a node of release 7bdf6f3e assigns the identities of cluster version 1.
 	UsesCurrentIdentity bool  `cbor:"10,keyasint,omitempty" since:"2"`
 	FirstArrival        int64 `cbor:"11,keyasint,omitempty" since:"2"`
 	// Report is the sender's admission.Limiter.GetEmptyReport, unless that is zero.
 	Report *admission.Report `cbor:"12,keyasint,omitempty" since:"2"`
 	// SenderCountsRefusals is always true. Without it, a receiver of the previous release adds the refused bytes to the
 	// usage instead of reporting forwardResponse.RefusedBytes to the sender, which may make a second attempt.
-	SenderCountsRefusals bool `cbor:"13,keyasint,omitempty" since:"2"`
-	// Nonce requires UsesCurrentIdentity.
-	Nonce uint64 `cbor:"14,keyasint,omitempty" since:"2"`
+	SenderCountsRefusals bool   `cbor:"13,keyasint,omitempty" since:"2"`
+	Nonce                uint64 `cbor:"14,keyasint,omitempty" since:"2"`
 }
 
 // forwardResponse carries errors itself, which separates them from the transport's.

@@ -8,7 +8,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
-	"ringlog/internal/version"
 )
 
 func newUntimedRequest() Request {
@@ -27,40 +26,34 @@ func (c *testCluster) countOrigins(attempts []appendAttempt) int {
 
 // The nodes of one process never repeat an arrival, so the test compares the origins, which must separate the entries if two nodes do.
 func TestEqualPushesWithoutTimestampOrKeyHaveDistinctOrigins(t *testing.T) {
-	for active, expectedCount := range map[version.Cluster]int{1: 1, 2: 4} {
-		c := startCluster(t, 12)
-		c.setClusterVersion(active)
-		for _, node := range []*testNode{c.getMembers()[0], c.getMembers()[0], c.getNonMember(), c.getNonMember()} {
-			_, err := node.Push(t.Context(), newUntimedRequest())
-			checkNoError(t, err)
-		}
-		checkEqual(t, expectedCount, c.countOrigins(c.getStored()))
+	c := startCluster(t, 12)
+	for _, node := range []*testNode{c.getMembers()[0], c.getMembers()[0], c.getNonMember(), c.getNonMember()} {
+		_, err := node.Push(t.Context(), newUntimedRequest())
+		checkNoError(t, err)
 	}
+	checkEqual(t, 4, c.countOrigins(c.getStored()))
 }
 
 func TestI1HedgedPushWithoutTimestampOrKeyIsStoredOnce(t *testing.T) {
-	for _, active := range []version.Cluster{1, 2} {
-		c := startCluster(t, 12)
-		c.setClusterVersion(active)
-		sender, hedged := c.getNonMember(), make(chan struct{})
-		reportHedge := sync.OnceFunc(func() { close(hedged) })
-		attemptingNodes := map[model.NodeID]bool{}
-		c.interceptAppend = func(ctx context.Context, attempt appendAttempt) error {
-			c.mutex.Lock()
-			if attemptingNodes[attempt.node] = true; len(attemptingNodes) > 1 {
-				reportHedge()
-			}
-			c.stored = append(c.stored, attempt)
-			c.mutex.Unlock()
-			select {
-			case <-hedged:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	c := startCluster(t, 12)
+	sender, hedged := c.getNonMember(), make(chan struct{})
+	reportHedge := sync.OnceFunc(func() { close(hedged) })
+	attemptingNodes := map[model.NodeID]bool{}
+	c.interceptAppend = func(ctx context.Context, attempt appendAttempt) error {
+		c.mutex.Lock()
+		if attemptingNodes[attempt.node] = true; len(attemptingNodes) > 1 {
+			reportHedge()
 		}
-		_, err := sender.Push(t.Context(), newUntimedRequest())
-		checkNoError(t, err)
-		checkEqual(t, 1, len(c.readLines()))
+		c.stored = append(c.stored, attempt)
+		c.mutex.Unlock()
+		select {
+		case <-hedged:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	_, err := sender.Push(t.Context(), newUntimedRequest())
+	checkNoError(t, err)
+	checkEqual(t, 1, len(c.readLines()))
 }
