@@ -7,19 +7,15 @@ import (
 	"strings"
 
 	"ringlog/internal/model"
-	"ringlog/internal/version"
 )
 
 // PartitionMarkerPrefix precedes the ID of each partition that has flushed, in the key of an empty object. The listing of that one
 // directory is complete even where a listing of level0Prefix is not, and it needs neither the ring nor a ledger.
 const PartitionMarkerPrefix = "partitions/"
 
-// PartitionMarkerFeature gates MarkPartition.
-var PartitionMarkerFeature = version.Feature{Name: "markers of the partitions that have flushed", Version: 2}
-
 // MarkPartition precedes the upload of a level-0 object. It makes no request after its first success for partition.
 func (s *Store) MarkPartition(ctx context.Context, partition model.PartitionID) error {
-	if _, isMarked := s.markedPartitions.Load(partition); isMarked || s.isFeatureActive == nil || !s.isFeatureActive(PartitionMarkerFeature) {
+	if _, isMarked := s.markedPartitions.Load(partition); isMarked {
 		return nil
 	}
 	err := s.bucket.Put(ctx, fmt.Sprint(PartitionMarkerPrefix, partition), nil)

@@ -8,11 +8,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/version"
 )
-
-// RemovalRecordFeature is format 5 of the root, which has a RemovalRecord.
-var RemovalRecordFeature = version.Feature{Name: "the record of the removed entries in a manifest", Version: 2}
 
 const (
 	// futurePushBound exceeds the time by which a push may be ahead of the clock.
@@ -159,22 +155,16 @@ func (r *RemovalRecord) addChange(change Change, now time.Time) {
 	}
 }
 
-// editRemovalRecord returns the record of the successor of current, or nil if that cannot have one yet.
+// editRemovalRecord returns the record of the successor of current.
 func (s *Store) editRemovalRecord(current *root, edit func(*RemovalRecord)) *RemovalRecord {
-	if current.Removals == nil && (s.isFeatureActive == nil || !s.isFeatureActive(RemovalRecordFeature)) {
-		return nil
-	}
 	record := current.getRemovalRecord(s.environment.Now())
 	edit(&record)
 	return &record
 }
 
-// RecordRemovals gives the root of tenant a record, if it needs one and may have it. readPurgeTime follows each read of the root, and
+// RecordRemovals gives the root of tenant a record, if it needs one. readPurgeTime follows each read of the root, and
 // returns a RemovalRecord.PurgeTime for all purges so far.
 func (s *Store) RecordRemovals(ctx context.Context, tenant string, readPurgeTime func(context.Context) (int64, error)) error {
-	if s.isFeatureActive == nil || !s.isFeatureActive(RemovalRecordFeature) {
-		return nil
-	}
 	needsRecord := func(m *Manifest) bool { return !m.HasRemovalRecord() && m.snapshot.Value.mayHaveRemovals() }
 	manifest, err := s.ReadManifest(ctx, tenant)
 	if err != nil || !needsRecord(manifest) {

@@ -76,7 +76,7 @@ type Config struct {
 	RaiseMark func(context.Context) error
 	// ListRingPartitions, if not nil, returns the partitions of the ring. Those may have level-0 objects, but no ledger yet.
 	ListRingPartitions func(context.Context) ([]model.PartitionID, error)
-	// IsFeatureActive is that of version.Gate. If it is nil, MarkPartition does nothing.
+	// IsFeatureActive is version.Gate.IsActive. If it is nil, no feature is active.
 	IsFeatureActive func(version.Feature) bool
 	// Peers is nil where no node runs.
 	Peers Peers
@@ -102,7 +102,6 @@ type Store struct {
 	lastUploads sync.Map
 
 	listRingPartitions func(context.Context) ([]model.PartitionID, error)
-	isFeatureActive    func(version.Feature) bool
 	// markedPartitions has a key for each partition whose MarkPartition has succeeded.
 	markedPartitions sync.Map
 }
@@ -135,7 +134,6 @@ func NewStore(config Config) *Store {
 		pages: newCache(config.CacheBytes/4*3, (*page).estimateMemory),
 
 		listRingPartitions: config.ListRingPartitions,
-		isFeatureActive:    config.IsFeatureActive,
 	}
 }
 

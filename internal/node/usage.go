@@ -32,7 +32,7 @@ func (s *services) newUsageService(dataDirectory string) *usage.Service {
 	return usage.New(usage.Config{
 		Store: s.catalog.Store, Cluster: s, GetLimits: s.tenants.GetEffectiveValues, Now: s.clock.Now, ListLevel0: s.listTenantLevel0,
 		ReadConfirmedTime: s.clock.ConfirmTime, Scheduler: s.scheduler, Memory: s.memory, Logger: s.logger,
-		Versions: s.versions, CounterDirectory: counterDirectory,
+		CounterDirectory:        counterDirectory,
 		HasIrrevocableDeletions: func(tenant string) bool { return len(s.tenants.GetLifecycle(tenant).ListIrrevocableDeletions()) > 0 },
 		GetLastRemovedTimestamp: func(tenant string) int64 {
 			firstRetained := s.querier.Coordinator.ApplyRetention(tenant, model.TimeRange{Max: model.AllTime.Max}).Min

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/version"
@@ -66,13 +65,6 @@ func writeState(ctx context.Context, store bucket.Bucket, previous Stored, state
 // recorded a complete stop or is declared lost.
 func (s *RecoveryState) Rebuild(ctx context.Context, clusterID string) (Stored, error) {
 	state := State{ClusterID: clusterID, ClusterVersion: max(s.clusterVersion, version.Supported.Min), Recovering: true}
-	// The ring and its marker may both be lost.
-	if err := s.store.List(ctx, catalog.PartitionMarkerPrefix, func(bucket.ObjectInfo) error {
-		state.ClusterVersion = max(state.ClusterVersion, catalog.PartitionMarkerFeature.Version)
-		return nil
-	}); err != nil {
-		return Stored{}, err
-	}
 	nodes := map[model.NodeID]Node{}
 	if s.Ring != nil {
 		state.Version = s.Ring.Version

@@ -6,12 +6,10 @@ import (
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
-	"ringlog/internal/catalog"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/require"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
-	"ringlog/internal/version"
 )
 
 // Two PUTs create different rings with one version, and neither writer marks its own.
@@ -102,14 +100,5 @@ func TestResetForgetsTheNodesOfTheOriginal(t *testing.T) {
 	require.NoError(t, err)
 	if _, isListed := rebuilt.Ring.GetNode("a"); isListed {
 		t.Error("a ring of the copy lists a node of the original")
-	}
-}
-
-func TestRebuildWithoutARingAndItsMarkerKeepsTheClusterVersion(t *testing.T) {
-	for key, expected := range map[string]version.Cluster{"other": version.FirstCluster, catalog.PartitionMarkerPrefix + "7": catalog.PartitionMarkerFeature.Version} {
-		ctx, store := t.Context(), buckettest.NewMemory()
-		require.NoError(t, store.Put(ctx, key, nil))
-		recoveryState := require.Value(ring.ReadRecoveryState(ctx, store, nil))
-		require.Equal(t, expected, require.Value(recoveryState.Rebuild(ctx, "cluster")).Ring.ClusterVersion)
 	}
 }

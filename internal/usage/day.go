@@ -81,11 +81,7 @@ func (s *Service) applyMeasurement(ctx context.Context, a *account, measurement 
 		a.Dropped.addAbandonedBytes(measurement, measurement.AbandonedBytes-a.Latest.AbandonedBytes)
 	}
 	a.Latest, a.IsStale = measurement, measurement.UndecidedBytes > 0
-	if s.config.allowsDayFormat2() {
-		a.HasOmission = a.HasOmission || hasOmission
-	} else {
-		a.IsStale, a.Dropped = a.IsStale || hasOmission, droppedBytes{}
-	}
+	a.HasOmission = a.HasOmission || hasOmission
 }
 
 // mayHaveUncountedOmission reports whether a commit before cluster version 2 may have omitted entries of tenant. Only a commit that

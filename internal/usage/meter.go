@@ -120,7 +120,7 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 		TotalBytes: counter.RawBytes, ResetVersion: counter.ResetVersion, OmissionCount: record.OmissionCount, AbandonedBytes: record.AbandonedBytes,
 	}
 	measurement.Recent.Day = merge.GetDay(m.Now().UnixNano())
-	if day := m.getFirstIntactDay(m.tenant, manifest) + 1; day < measurement.Recent.Day && m.allowsDayFormat2() {
+	if day := m.getFirstIntactDay(m.tenant, manifest) + 1; day < measurement.Recent.Day {
 		measurement.Retained.Day = day
 	}
 	var unchecked []objectGroup

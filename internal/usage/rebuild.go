@@ -18,7 +18,7 @@ const rebuildMeasurementTimeout = 10 * time.Second
 // MeasureAroundRebuild returns the result of rebuild, which restarts the counter of tenant. It stores a measurement before and after
 // that, so that only the bytes in between depend on droppedBytes.applyRebuild.
 func (s *Service) MeasureAroundRebuild(ctx context.Context, tenant string, rebuild func() error) error {
-	isMeasured := s.config.allowsDayFormat2() && s.storeMeasurement(ctx, tenant, false)
+	isMeasured := s.storeMeasurement(ctx, tenant, false)
 	err := rebuild()
 	// The rebuild of a damaged manifest does not record the lost objects, so the new counter includes the resends of their entries.
 	if err == nil && isMeasured {

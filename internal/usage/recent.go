@@ -4,15 +4,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
-	"ringlog/internal/version"
 )
-
-// retainedBytesFeature is format 2 of a day's document.
-var retainedBytesFeature = version.Feature{Name: "the size of the retained lines in the usage", Version: 2}
-
-func (c *Config) allowsDayFormat2() bool {
-	return c.Versions != nil && c.Versions.IsActive(retainedBytesFeature)
-}
 
 // RecentBytes is the size of a manifest's entries with recent timestamps, less the duplicates that were found.
 //

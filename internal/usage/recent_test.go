@@ -8,7 +8,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
-	"ringlog/internal/version"
 )
 
 // measureAcrossRebuild returns the ingested lines of all days. 100 precede the last sample before a rebuild, dayCount days pass
@@ -42,10 +41,6 @@ func TestRebuiltManifestKeepsTheIngestionOfItsDay(t *testing.T) {
 	for dayCount := range 3 {
 		for ageInDays := range 2 {
 			expected := int64(137)
-			if dayCount == 2 {
-				// The 25 lines of the first sample's day might have had later timestamps.
-				expected -= 25
-			}
 			if actual := newFakeCluster(t).measureAcrossRebuild(dayCount, ageInDays); actual != expected {
 				t.Errorf("dayCount %d, ageInDays %d: %d lines are counted, expected %d", dayCount, ageInDays, actual, expected)
 			}
@@ -61,7 +56,6 @@ func TestRebuiltManifestDoesNotCountEntriesThatMayHaveBeenRemoved(t *testing.T) 
 		c.measurement = new(c.measureManifest(nil))
 		requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
 	}
-	c.activateRetainedBytes()
 	c.getLastRemovedTimestamp = func(string) int64 { return start }
 	c.publishLines(start, start+25)
 	takeSample()
@@ -73,16 +67,11 @@ func TestRebuiltManifestDoesNotCountEntriesThatMayHaveBeenRemoved(t *testing.T) 
 	requireEqual(t, true, row.IsStale)
 }
 
-func (c *fakeCluster) activateRetainedBytes() {
-	c.versions = version.NewGate(version.Supported)
-	c.versions.RaiseVersion(retainedBytesFeature.Version)
-}
-
 func TestRebuiltManifestKeepsTheIngestionOfBackdatedLines(t *testing.T) {
 	for dayCount := range 2 {
 		for _, retentionDays := range []int{0, 30} {
 			c := newFakeCluster(t)
-			if c.activateRetainedBytes(); retentionDays > 0 {
+			if retentionDays > 0 {
 				c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -retentionDays).UnixNano() }
 			}
 			requireEqual(t, int64(137), c.measureAcrossRebuild(dayCount, 29))
@@ -92,7 +81,6 @@ func TestRebuiltManifestKeepsTheIngestionOfBackdatedLines(t *testing.T) {
 
 func TestRebuildAfterALongerRetentionCountsNoStoredLineAgain(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	start := c.now.AddDate(0, 0, -10).UnixNano()
 	c.publishLines(start, start+25)
 	for _, retentionDays := range []int{10, 30} {
@@ -106,12 +94,8 @@ func TestRebuildAfterALongerRetentionCountsNoStoredLineAgain(t *testing.T) {
 
 // measureRebuildAfterExpiry returns the bytes that are counted for 25 lines. Their expired object awaits its deletion, like a late
 // upload, and no setting selects its lines.
-func measureRebuildAfterExpiry(t *testing.T, ageInDays int, hasSecondVersion, recordsExpiry bool) int64 {
+func measureRebuildAfterExpiry(t *testing.T, ageInDays int, recordsExpiry bool) int64 {
 	c := newFakeCluster(t)
-	if hasSecondVersion {
-		c.activateRetainedBytes()
-	}
-	c.store = catalog.NewStore(catalog.Config{Bucket: c.store.Bucket(), IsFeatureActive: func(version.Feature) bool { return hasSecondVersion }})
 	start := c.now.AddDate(0, 0, -ageInDays).UnixNano()
 	c.publishLines(start, start+25)
 	transaction, err := c.store.Begin(t.Context(), "acme")
@@ -139,16 +123,14 @@ func measureRebuildAfterExpiry(t *testing.T, ageInDays int, hasSecondVersion, re
 
 func TestRebuildAfterALongerRetentionCountsNoExpiredLineAgain(t *testing.T) {
 	for _, ageInDays := range []int{1, 5} {
-		for _, hasSecondVersion := range []bool{false, true} {
-			if actual := measureRebuildAfterExpiry(t, ageInDays, hasSecondVersion, true); actual != 25*lineBytes {
-				t.Errorf("ageInDays %d, hasSecondVersion %t: %d bytes are counted, expected %d", ageInDays, hasSecondVersion, actual, 25*lineBytes)
-			}
+		if actual := measureRebuildAfterExpiry(t, ageInDays, true); actual != 25*lineBytes {
+			t.Errorf("ageInDays %d: %d bytes are counted, expected %d", ageInDays, actual, 25*lineBytes)
 		}
 	}
 }
 
 func TestRebuildCountsNoLineAgainWhoseExpiryIsNotRecorded(t *testing.T) {
-	actual := measureRebuildAfterExpiry(t, 1, false, false)
+	actual := measureRebuildAfterExpiry(t, 1, false)
 	knownbug.Expect(t, "Usage can count removed lines twice", func() error {
 		if actual > 25*lineBytes {
 			return fmt.Errorf("%d bytes are counted, expected at most %d", actual, 25*lineBytes)
@@ -165,7 +147,6 @@ func (c *fakeCluster) sampleManifest() {
 
 func TestRebuiltManifestKeepsTheIngestionOfLinesBeforeADeletion(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -5).UnixNano() }
 	lineCount := c.measureAcrossRebuild(0, 6)
 	requireEqual(t, true, lineCount <= 137)
@@ -179,7 +160,6 @@ func TestRebuiltManifestKeepsTheIngestionOfLinesBeforeADeletion(t *testing.T) {
 
 func TestRebuildOfAnIntactManifestKeepsTheIngestionOfLinesBeforeADeletion(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	c.getLastRemovedTimestamp = func(string) int64 { return c.now.UnixNano() }
 	c.advanceDays(0)
 	start := c.now.AddDate(0, 0, -6).UnixNano()
@@ -199,7 +179,6 @@ func TestRebuildOfAnIntactManifestKeepsTheIngestionOfLinesBeforeADeletion(t *tes
 
 func TestBackfillAfterARebuildThatEmptiesTheManifestCounts(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	c.getLastRemovedTimestamp = func(string) int64 { return c.now.UnixNano() }
 	start := c.now.AddDate(0, 0, -6).UnixNano()
 	c.publishLines(start, start+25, markChecked)
@@ -220,7 +199,6 @@ func TestBackfillAfterARebuildThatEmptiesTheManifestCounts(t *testing.T) {
 // The objects are lost with the manifest, so nothing records them.
 func TestResendAfterTheRebuildOfALostManifestCountsOnce(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	start := c.now.UnixNano()
 	takeSample := func() {
 		c.measurement = new(c.measureManifest(nil))
@@ -246,7 +224,6 @@ func TestResendAfterTheRebuildOfALostManifestCountsOnce(t *testing.T) {
 func TestObjectThatOneRebuildDropsAndTheNextListsCountsOnce(t *testing.T) {
 	for _, ageInDays := range []int{0, 5} {
 		c := newFakeCluster(t)
-		c.activateRetainedBytes()
 		start := c.now.UnixNano()
 		object, later := model.TimeRange{Min: c.now.AddDate(0, 0, -ageInDays).UnixNano()}, model.TimeRange{Min: start}
 		// Each sample but the first follows a rebuild. The last one is on the next day.
@@ -269,7 +246,6 @@ func TestObjectThatOneRebuildDropsAndTheNextListsCountsOnce(t *testing.T) {
 func TestOnlyTheDayOfAnOmissionOrARebuildStaysStale(t *testing.T) {
 	for _, measurement := range []Measurement{{StoredBytes: 1, OmissionCount: 1}, {StoredBytes: 1, ResetVersion: 1}} {
 		c := newFakeCluster(t)
-		c.activateRetainedBytes()
 		c.measurement = &measurement
 		for range 2 {
 			requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
@@ -282,7 +258,6 @@ func TestOnlyTheDayOfAnOmissionOrARebuildStaysStale(t *testing.T) {
 
 func TestObjectThatARebuildDropsAfterALongerRetentionCountsOnce(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	for resetVersion, rawBytes := range []int64{250, 0, 250} {
 		retentionDays := min(10+20*resetVersion, 30)
 		c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -retentionDays).UnixNano() }
@@ -307,7 +282,6 @@ func (c *fakeCluster) sampleSizes(resetVersion uint64, sizesByAge map[int]int64)
 
 func TestObjectThatARebuildDropsDuringACanceledRequestCountsOnce(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	c.sampleSizes(0, map[int]int64{5: 250})
 	c.getLastRemovedTimestamp = func(string) int64 { return c.now.UnixNano() }
 	c.sampleSizes(0, map[int]int64{5: 250})
@@ -320,7 +294,6 @@ func TestObjectThatARebuildDropsDuringACanceledRequestCountsOnce(t *testing.T) {
 
 func TestRebuildThatDropsNothingAfterADeletionOmitsNoLaterLines(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	c.sampleSizes(0, map[int]int64{10: 250})
 	c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -4).UnixNano() }
 	c.sampleSizes(1, map[int]int64{10: 250})
@@ -340,10 +313,10 @@ func TestObjectThatARebuildDropsInTheFirstClusterVersionCountsOnce(t *testing.T)
 		for finalizedSampleIndex := range 5 {
 			c := newFakeCluster(t)
 			for index, sample := range [][2]int64{{0, 250}, {1, 0}, {1, 0}, {2, 250}} {
-				if index == finalizedSampleIndex {
-					c.activateRetainedBytes()
-				}
 				c.sampleSizes(uint64(sample[0]), map[int]int64{ageInDays: sample[1]})
+				if index < finalizedSampleIndex {
+					c.rewriteOpenDayInFormat1()
+				}
 			}
 			requireEqual(t, int64(250), c.sumIngestedBytes())
 		}
@@ -352,7 +325,6 @@ func TestObjectThatARebuildDropsInTheFirstClusterVersionCountsOnce(t *testing.T)
 
 func TestObjectThatARebuildDropsBeforeTheEndOfACanceledRequestCountsOnce(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -4).UnixNano() }
 	c.sampleSizes(0, map[int]int64{10: 250})
 	c.sampleSizes(1, nil)
@@ -365,7 +337,6 @@ func TestObjectThatARebuildDropsBeforeTheEndOfACanceledRequestCountsOnce(t *test
 // The first rebuild lists removed entries of yesterday again, and drops as many bytes of today.
 func TestObjectWhoseLossRemovedEntriesMaskCountsOnce(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	removedTimestamp := c.now.AddDate(0, 0, -1).UnixNano()
 	c.getLastRemovedTimestamp = func(string) int64 { return removedTimestamp }
 	c.sampleSizes(0, map[int]int64{0: 250})
@@ -377,7 +348,6 @@ func TestObjectWhoseLossRemovedEntriesMaskCountsOnce(t *testing.T) {
 
 func TestDroppedObjectReducesNoUsageOfLaterDays(t *testing.T) {
 	c := newFakeCluster(t)
-	c.activateRetainedBytes()
 	c.sampleSizes(0, map[int]int64{0: 250})
 	c.sampleSizes(1, nil)
 	c.now = c.now.AddDate(0, 0, 3)
@@ -386,21 +356,15 @@ func TestDroppedObjectReducesNoUsageOfLaterDays(t *testing.T) {
 	requireEqual(t, int64(320), c.sumIngestedBytes())
 }
 
-func TestRowsAreStaleAfterAnExpiryUntilTheManifestsCountOmissions(t *testing.T) {
+func TestRowsAreStaleAfterARebuildUntilTheManifestsCountOmissions(t *testing.T) {
 	c := newFakeCluster(t)
 	start := c.now.UnixNano()
 	c.publishLines(start, start+25)
 	c.measurement = new(c.measureManifest(nil))
 	c.advanceDays(0)
 	c.advanceDays(1)
-	transaction, err := c.store.Begin(t.Context(), "acme")
-	requireEqual(t, nil, err)
-	objects, err := transaction.ListObjects(t.Context(), model.AllTime)
-	requireEqual(t, nil, err)
-	_, err = transaction.Commit(t.Context(), catalog.Change{Remove: objects, Expired: model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}})
-	requireEqual(t, nil, err)
-	c.advanceDays(1)
-	c.activateRetainedBytes()
+	requireEqual(t, nil, c.store.RebuildManifest(t.Context(), "acme", nil))
+	c.rewriteOpenDayInFormat1()
 	c.advanceDays(1)
 	c.advanceDays(1)
 	var staleDays []string
@@ -409,14 +373,12 @@ func TestRowsAreStaleAfterAnExpiryUntilTheManifestsCountOmissions(t *testing.T) 
 			staleDays = append(staleDays, row.Day)
 		}
 	}
-	requireEqual(t, "[2027-01-02 2027-01-03]", fmt.Sprint(staleDays))
+	requireEqual(t, "[2027-01-02]", fmt.Sprint(staleDays))
 }
 
 func TestAbandonedObjectThatReturnsBeforeARebuildCountsOnce(t *testing.T) {
 	for _, ageInDays := range []int{0, 5} {
 		c := newFakeCluster(t)
-		c.activateRetainedBytes()
-		c.store = catalog.NewStore(catalog.Config{Bucket: c.store.Bucket(), IsFeatureActive: func(version.Feature) bool { return true }})
 		takeSample := func() {
 			c.measurement = new(c.measureManifest(nil))
 			requireEqual(t, nil, c.startService().takeSample(t.Context(), ""))
@@ -438,4 +400,17 @@ func TestAbandonedObjectThatReturnsBeforeARebuildCountsOnce(t *testing.T) {
 		takeSample()
 		requireEqual(t, int64(32*lineBytes), c.sumIngestedBytes())
 	}
+}
+
+// rewriteOpenDayInFormat1 removes from the open day what cluster version 1 did not store.
+func (c *fakeCluster) rewriteOpenDayInFormat1() {
+	service := c.startService()
+	open, err := service.readOpenDay(c.t.Context(), c.now)
+	requireEqual(c.t, nil, err)
+	open.snapshot.Value.HasOmissionCounts = false
+	for index := range open.snapshot.Value.Accounts {
+		stored := &open.snapshot.Value.Accounts[index]
+		stored.Latest.Retained, stored.HasOmission, stored.Dropped = RecentBytes{}, false, droppedBytes{}
+	}
+	requireEqual(c.t, nil, service.writeDay(c.t.Context(), open))
 }

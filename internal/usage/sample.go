@@ -31,7 +31,7 @@ type openDay struct {
 func (s *Service) readOpenDay(ctx context.Context, today time.Time) (openDay, error) {
 	days, err := listDays(ctx, s.config.Store.Bucket())
 	if err != nil || len(days) == 0 {
-		return openDay{today, document.Snapshot[dayRecord]{Value: dayRecord{HasOmissionCounts: s.config.allowsDayFormat2()}}}, err
+		return openDay{today, document.Snapshot[dayRecord]{Value: dayRecord{HasOmissionCounts: true}}}, err
 	}
 	day := days[len(days)-1]
 	latest, err := s.getDayDocument(day).ReadAndMark(ctx, document.Snapshot[dayRecord]{})
@@ -76,14 +76,13 @@ func (s *Service) finalizePastDays(ctx context.Context) (time.Time, error) {
 		}
 		if open.day.Before(today) {
 			var omissions parallel.ErrorSummary
-			hasOmissionCounts := open.snapshot.Value.HasOmissionCounts || s.config.allowsDayFormat2()
 			if err := s.sampleTenants(ctx, &open, "", &omissions); err != nil {
 				return time.Time{}, err
 			}
 			if err := s.acceptOmissions(open.day, omissions.Err()); err != nil {
 				return time.Time{}, err
 			}
-			open.snapshot.Value.IsFinal, open.snapshot.Value.HasOmissionCounts = true, hasOmissionCounts
+			open.snapshot.Value.IsFinal, open.snapshot.Value.HasOmissionCounts = true, true
 		} else if open.snapshot.Exists() {
 			return open.day, s.deleteCountersBefore(ctx, open.day)
 		}

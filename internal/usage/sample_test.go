@@ -17,7 +17,6 @@ import (
 	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/sched"
-	"ringlog/internal/version"
 )
 
 // fakeCluster measures the tenant "acme", which has a manifest.
@@ -27,8 +26,7 @@ type fakeCluster struct {
 	now              time.Time
 	measurement      *Measurement
 	measurementCount int
-	// versions, getLastRemovedTimestamp and counterDirectory configure the next service.
-	versions                *version.Gate
+	// getLastRemovedTimestamp and counterDirectory configure the next service.
 	getLastRemovedTimestamp func(tenant string) int64
 	counterDirectory        string
 	// beforeMeasurement runs once, during the next sample.
@@ -66,7 +64,7 @@ func (c *fakeCluster) startService() *Service {
 	return New(Config{
 		Store: c.store, Cluster: c, Now: func() time.Time { return c.now }, Logger: slog.New(slog.DiscardHandler),
 		Memory: memory.NewManager(256 << 20), Scheduler: sched.New(1),
-		Versions: c.versions, GetLastRemovedTimestamp: c.getLastRemovedTimestamp, CounterDirectory: c.counterDirectory,
+		GetLastRemovedTimestamp: c.getLastRemovedTimestamp, CounterDirectory: c.counterDirectory,
 		ReadConfirmedTime: func(context.Context) (time.Time, error) { return c.now, nil },
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -55,8 +54,6 @@ type Config struct {
 	GetLastRemovedTimestamp func(tenant string) int64
 	// HasIrrevocableDeletions, if not nil, reports whether a deletion may have removed an entry of tenant.
 	HasIrrevocableDeletions func(tenant string) bool
-	// Versions, if it is nil, allows only the formats of the first cluster version.
-	Versions *version.Gate
 	// CounterDirectory, unless it is empty, keeps the scanned and refused bytes of a process for the next one. Its parent must exist.
 	CounterDirectory string
 	Now              func() time.Time

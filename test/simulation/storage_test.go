@@ -41,8 +41,7 @@ func (w *world) newCatalog(now func() time.Time, peers catalog.Peers, announceRi
 		store = classifiedBucket{store}
 	}
 	return catalog.New(catalog.Config{
-		IsFeatureActive: w.isRemovalRecordActive,
-		Bucket:          store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
+		Bucket: store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
 		Environment: &catalog.Environment{
 			Incarnation: w.drawIncarnation(), Random: w.random.Uint64, Now: now, Sleep: w.sleepInEnvironment,
 			Runner: parallel.Runner{IsSequential: true},

@@ -21,7 +21,6 @@ import (
 	"ringlog/internal/module"
 	"ringlog/internal/status"
 	"ringlog/internal/usage"
-	"ringlog/internal/version"
 )
 
 // getLineBytes returns the size of the line of the entry with index.
@@ -165,12 +164,6 @@ func (c omissionCounter) Handle(_ context.Context, record slog.Record) error {
 
 func configureUsageChecks(w *world) {
 	w.checksUsage, w.retention = true, w.drawDuration(3*time.Second, 20*time.Second)
-	w.storageVersions = version.NewGate(version.Supported)
-	w.storageVersions.RaiseVersion(catalog.RemovalRecordFeature.Version)
-}
-
-func (w *world) isRemovalRecordActive(feature version.Feature) bool {
-	return feature == catalog.RemovalRecordFeature && w.storageVersions != nil && w.storageVersions.IsActive(feature)
 }
 
 // startUsageChecks resends entries of any age, as clients and returning nodes do, rebuilds a manifest, and checks the usage of each tenant.
@@ -179,7 +172,6 @@ func (f *faultInjector) startUsageChecks() (checkFinalUsage func()) {
 	config := usage.Config{
 		Store: f.checkerCatalog.Store, Cluster: c, Now: f.getTime, Logger: discardingLogger,
 		ReadConfirmedTime: func(context.Context) (time.Time, error) { return f.getTime(), nil },
-		Versions:          f.storageVersions,
 		GetLastRemovedTimestamp: func(tenant string) int64 {
 			deletions, _ := f.readIrrevocableDeletions(context.Background(), tenant)
 			return deletions.GetTimeRange().Max

@@ -49,9 +49,8 @@ type settings struct {
 	largeRecordRate float64
 	// hasReceipts gives each catalog its Peers. Without it, all queries take the path of those that are not recent.
 	hasReceipts bool
-	// checksUsage gives the lines very unequal sizes. storageVersions is nil without it.
-	checksUsage     bool
-	storageVersions *version.Gate
+	// checksUsage gives the lines very unequal sizes.
+	checksUsage bool
 }
 
 // world is one simulated cluster.

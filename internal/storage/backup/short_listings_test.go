@@ -8,7 +8,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
-	"ringlog/internal/version"
 )
 
 func TestShortListingsChangeNoPrune(t *testing.T) {
@@ -77,7 +76,7 @@ func TestShortListingsHideNoLevel0ObjectAfterARebuildOfTheRing(t *testing.T) {
 
 func TestShortListingsHideNoLevel0ObjectWithoutTheRing(t *testing.T) {
 	source := buckettest.NewMemory()
-	store := catalog.NewStore(catalog.Config{Bucket: source, IsFeatureActive: func(version.Feature) bool { return true }})
+	store := catalog.NewStore(catalog.Config{Bucket: source})
 	lines := &testSource{Compactor: compactor.New(compactor.Config{Store: store}), t: t, store: store}
 	object := lines.flushEntry("acme")
 	short := buckettest.ShortListings{Bucket: source}

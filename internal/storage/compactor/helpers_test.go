@@ -24,7 +24,6 @@ import (
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/verify"
-	"ringlog/internal/version"
 )
 
 var errInjected = errors.New("injected fault")
@@ -41,13 +40,12 @@ func requireErrorNaming(t testing.TB, err error, key string) {
 // fixture is a bucket, and a record of every entry that was flushed to it. Tests run in a synctest bubble, whose clock
 // starts at midnight UTC.
 type fixture struct {
-	isFeatureActive func(version.Feature) bool
-	t               *testing.T
-	bucket          *buckettest.Memory
-	random          *rand.Rand
-	flusher         *Compactor
-	writer          model.Incarnation
-	sequence        uint64
+	t        *testing.T
+	bucket   *buckettest.Memory
+	random   *rand.Rand
+	flusher  *Compactor
+	writer   model.Incarnation
+	sequence uint64
 	// entries holds, for each tenant, the timestamp of each entry by its description.
 	entries   map[string]map[string]int64
 	retention time.Duration
@@ -66,7 +64,7 @@ func (f *fixture) newCompactor() *Compactor { return f.newCompactorWithConfig(Co
 func (f *fixture) newCompactorWithConfig(config Config) *Compactor {
 	if config.Store == nil {
 		config.Store = catalog.NewStore(catalog.Config{
-			Bucket: f.bucket, PageLimits: catalog.PageLimits{RootObjects: 16, LeafObjects: 8, Children: 4}, IsFeatureActive: f.isFeatureActive,
+			Bucket: f.bucket, PageLimits: catalog.PageLimits{RootObjects: 16, LeafObjects: 8, Children: 4},
 		})
 	}
 	if config.ReadRetention == nil {

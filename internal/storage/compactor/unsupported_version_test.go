@@ -131,7 +131,7 @@ func TestRecordOfANewerReleaseStaysInTheWALWithoutTheOthers(t *testing.T) {
 				t.Errorf("a flush of %d records returned %#v, expected it to separate only the first from any others", len(records), err)
 			}
 		}
-		if keys := f.listKeys(""); len(keys) > 0 {
+		if keys := f.listKeys("level0/"); len(keys) > 0 {
 			t.Errorf("expected no upload, actual %v", keys)
 		}
 	})

@@ -8,16 +8,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/repair"
 	"ringlog/internal/usage"
-	"ringlog/internal/version"
 )
 
 const billedTenant = "acme"
@@ -25,18 +28,13 @@ const billedTenant = "acme"
 // usageFixture compares the usage of billedTenant with the distinct bytes of its records.
 type usageFixture struct {
 	*fixture
-	versions  *version.Gate
 	deletions model.Deletions
 	sentBytes int64
 }
 
 func runWithUsageFixture(t *testing.T, test func(*testing.T, *usageFixture)) {
 	runWithFixture(t, func(t *testing.T, base *fixture) {
-		f := &usageFixture{fixture: base, versions: version.NewGate(version.Supported)}
-		f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
-		f.isFeatureActive = func(feature version.Feature) bool {
-			return feature == catalog.RemovalRecordFeature && f.versions.IsActive(feature)
-		}
+		f := &usageFixture{fixture: base}
 		f.flusher = f.newCompactorWithConfig(Config{ReadIrrevocableDeletions: f.readIrrevocableDeletions})
 		time.Sleep(12 * time.Hour)
 		test(t, f)
@@ -98,6 +96,16 @@ func (f *usageFixture) requireOmissionCount(expected uint64) {
 	if actual := f.measureUsage().OmissionCount; actual != expected {
 		f.t.Fatalf("OmissionCount is %d, expected %d", actual, expected)
 	}
+}
+
+// dropRemovalRecord rewrites the root in format 4, as cluster version 1 left it.
+func (f *usageFixture) dropRemovalRecord() {
+	key := catalog.ManifestKey(billedTenant)
+	parts, version, err := document.NewCBORCodec[[2]cbor.RawMessage](envelope.Format{Magic: "RLC", Version: 5}).Decode(f.readObject(key))
+	requireNoError(f.t, err)
+	data, err := document.NewCBORCodec[cbor.RawMessage](envelope.Format{Magic: "RLC", Version: 4}).Encode(parts[0], version+1)
+	requireNoError(f.t, err)
+	requireNoError(f.t, f.bucket.Put(f.t.Context(), key, data))
 }
 
 func (f *usageFixture) deleteLines(query string) {
@@ -241,17 +249,6 @@ func TestDamagedResendPreventsNoDeletionAndIsNotCounted(t *testing.T) {
 	})
 }
 
-func TestPurgeKeepsTheRootFormatOfTheFirstClusterVersion(t *testing.T) {
-	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
-		f.versions = version.NewGate(version.Supported)
-		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
-		removals["line filter"](f)
-		if header := f.readObject(catalog.ManifestKey(billedTenant))[:4]; string(header) != "RLC\x04" {
-			t.Fatalf("the root starts with %q, expected format 4", header)
-		}
-	})
-}
-
 // interceptObjectReads calls intercept before each read of a data object of billedTenant, which fails with its result.
 func (f *usageFixture) interceptObjectReads(intercept func() error) {
 	f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
@@ -340,32 +337,27 @@ func TestAbandonedResendIsNotCounted(t *testing.T) {
 
 func TestLateCopyOfLinesThatTheFirstClusterVersionHasRemovedCountsOnce(t *testing.T) {
 	for name, remove := range removals {
-		for _, isFinalized := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, isFinalized=%t", name, isFinalized), func(t *testing.T) {
-				runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
-					f.versions = version.NewGate(version.Supported)
-					old := f.newLines("old", 10, 3*time.Hour)
+		t.Run(name, func(t *testing.T) {
+			runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
+				old := f.newLines("old", 10, 3*time.Hour)
+				f.publishRecords(old)
+				remove(f)
+				f.dropRemovalRecord()
+				for range 2 {
 					f.publishRecords(old)
-					if remove(f); isFinalized {
-						f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
-					}
-					for range 2 {
-						f.publishRecords(old)
-						f.requireExactUsage()
-					}
-				})
+					f.requireExactUsage()
+				}
 			})
-		}
+		})
 	}
 }
 
 func TestLinesThatArePublishedBeforeTheFirstPurgeOfAnUpgradedManifestCount(t *testing.T) {
 	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
-		f.versions = version.NewGate(version.Supported)
 		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
 		removals["line filter"](f)
 		f.publishRecords(f.newLines("new", 10, 4*time.Hour))
-		f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
+		f.dropRemovalRecord()
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		f.publishRecords(f.newLines("new", 10, 4*time.Hour))
 		time.Sleep(time.Minute)
@@ -375,11 +367,11 @@ func TestLinesThatArePublishedBeforeTheFirstPurgeOfAnUpgradedManifestCount(t *te
 	})
 }
 
-func TestUnreadableSettingsOmitNoCurrentLinesInTheFirstClusterVersion(t *testing.T) {
+func TestUnreadableSettingsOmitNoCurrentLinesOfARootWithoutARemovalRecord(t *testing.T) {
 	runWithUsageFixture(t, func(_ *testing.T, f *usageFixture) {
-		f.versions = version.NewGate(version.Supported)
 		f.publishRecords(f.newLines("old", 10, 3*time.Hour))
 		removals["line filter"](f)
+		f.dropRemovalRecord()
 		f.flusher = f.newCompactorWithConfig(Config{ReadIrrevocableDeletions: func(context.Context, string) (model.Deletions, error) {
 			return f.deletions, errors.New("injected damage")
 		}})
@@ -477,11 +469,10 @@ func TestPermanentlyRejectedReadBlocksNoPublication(t *testing.T) {
 
 func TestLinesThatAreDeletedBeforeTheFirstCommitAfterTheFinalizationCount(t *testing.T) {
 	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
-		f.versions = version.NewGate(version.Supported)
 		old := f.newLines("old", 10, 3*time.Hour)
 		f.publishRecords(old)
 		removals["line filter"](f)
-		f.versions.RaiseVersion(catalog.RemovalRecordFeature.Version)
+		f.dropRemovalRecord()
 		time.Sleep(time.Hour)
 		requireNoError(t, f.flusher.store.RecordRemovals(t.Context(), billedTenant, func(context.Context) (int64, error) {
 			return f.deletions[0].Created, nil
@@ -498,7 +489,6 @@ func TestLinesThatAreDeletedBeforeTheFirstCommitAfterTheFinalizationCount(t *tes
 func TestUsageOmitsNoMoreThanTheManifestHasLost(t *testing.T) {
 	for _, hasRemoval := range []bool{false, true} {
 		runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
-			f.versions = version.NewGate(version.Supported)
 			old := f.newLines("old", 10, 3*time.Hour)
 			oldBytes := f.sentBytes
 			f.publishRecords(old)
@@ -507,6 +497,7 @@ func TestUsageOmitsNoMoreThanTheManifestHasLost(t *testing.T) {
 			if hasRemoval {
 				removals["line filter"](f)
 			}
+			f.dropRemovalRecord()
 			f.deletions = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime}}
 			if f.publishRecords(f.newLines("new", 1000, time.Minute)); hasRemoval {
 				f.sentBytes -= oldBytes
