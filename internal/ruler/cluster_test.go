@@ -128,7 +128,7 @@ func runCluster(t *testing.T, listPods func(time.Time) []string, run func(*testC
 		for index := range members {
 			members[index].Versions = version.Supported
 		}
-		current := ringtest.Modify(t, ringtest.NewRing(t, members), func(state *ring.State) { state.ClusterVersion = copyFeature.Version })
+		current := ringtest.Modify(t, ringtest.NewRing(t, members), func(state *ring.State) { state.ClusterVersion = version.Supported.Max })
 		c := &testCluster{
 			t: t, store: buckettest.NewMemory(), rings: ring.NewStaticProvider(current), listPods: listPods,
 			hungReceivers: map[string]*faultSwitch{"first.invalid": {}, "second.invalid": {}, "samples.invalid": {}},

@@ -12,12 +12,10 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"ringlog/internal/knownbug"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
-	"ringlog/internal/ring"
-	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/wait"
 )
 
@@ -281,50 +279,4 @@ func (b *degradedBucket) Get(ctx context.Context, key string, cached bucket.ETag
 		}
 	}
 	return b.Bucket.Get(ctx, key, cached)
-}
-
-// runWithReturningLink cuts the evaluator from the bucket at cluster version 1, and then degrades its link for degradedDuration. Each
-// evaluation has an alert of its own, of which maxRepeatCount may fire twice.
-func runWithReturningLink(t *testing.T, latency time.Duration, errorRate float64, degradedDuration time.Duration, maxRepeatCount int) {
-	for offset := time.Duration(0); offset < 8*time.Second; offset += 700 * time.Millisecond {
-		t.Run(offset.String(), func(t *testing.T) {
-			t.Parallel()
-			runCluster(t, func(instant time.Time) []string { return []string{instant.Format(time.TimeOnly)} }, func(c *testCluster) {
-				c.stopNodes()
-				c.rings = ring.NewStaticProvider(ringtest.Modify(c.t, ringtest.NewRing(c.t, ringtest.NewNodes(3)), func(state *ring.State) { state.ClusterVersion = 1 }))
-				link := &degradedBucket{Bucket: c.store, latency: latency, errorRate: errorRate}
-				c.nodes[0].Bucket = link
-				c.startNodes()
-				group := newGroupWithInterval(2 * time.Second)
-				c.storeGroup(group)
-				time.Sleep(10 * time.Second)
-				c.nodes[0].bucketLoss.set(true)
-				time.Sleep(20*time.Second + offset)
-				instant := getSchedule(group).getFollowingTime(time.Now())
-				time.Sleep(30 * time.Second)
-				link.endTime.Store(new(time.Now().Add(degradedDuration)))
-				c.nodes[0].bucketLoss.set(false)
-				time.Sleep(time.Minute)
-				for repeatCount := 0; time.Since(instant) > maxDeliveryDelay; instant = instant.Add(2 * time.Second) {
-					states := c.listStates(instant.Format(time.TimeOnly))
-					if repeatCount < maxRepeatCount && slices.Equal(states, []bool{true, false, true, false}) {
-						repeatCount++
-					} else if !slices.Equal(states, []bool{true, false}) {
-						c.t.Errorf("the states of the alert of %s are %v, expected firing and then resolved", instant.Format(time.TimeOnly), states)
-					}
-				}
-			})
-		})
-	}
-}
-
-func TestEvaluatorThatRegainsTheBucketAtClusterVersion1RepeatsNoResolvedAlert(t *testing.T) {
-	runWithReturningLink(t, 0, 0, 0, 0)
-}
-
-func TestEvaluatorThatRegainsADegradedLinkAtClusterVersion1RepeatsNoResolvedAlert(t *testing.T) {
-	t.Run("slow", func(t *testing.T) { runWithReturningLink(t, 2200*time.Millisecond, 0, 15*time.Second, 0) })
-	t.Run("flaky", func(t *testing.T) { runWithReturningLink(t, 0, 0.6, 15*time.Second, 0) })
-	// Without any read, the node cannot tell whether the successor has sent the alert after its last request.
-	t.Run("failing", func(t *testing.T) { runWithReturningLink(t, 0, 1, time.Minute, 1) })
 }

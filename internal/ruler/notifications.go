@@ -24,11 +24,6 @@ const (
 	replayDuration = time.Second
 	// holdPollInterval is how often a sender checks whether it must still hold its resolutions.
 	holdPollInterval = 100 * time.Millisecond
-	// handbackReadTimeout bounds the wait of a replay for the stored alerts after a handback. It covers the backoff of saveAlerts and its
-	// read, and is within catchUpWindow.
-	handbackReadTimeout = 20 * time.Second
-	// handbackPollInterval is how often a replay after a handback tries to read the stored alerts.
-	handbackPollInterval = time.Second
 	// savePollInterval is how often a replay checks whether its state is stored.
 	savePollInterval = 20 * time.Millisecond
 
@@ -135,9 +130,8 @@ func omitFiringAlerts(resolutions map[string]resolution, group groupAlerts) {
 
 // mustHoldResolutions reports whether state comes from another node, and another group has yet to reach the time of that adoption.
 // An alert may fire there without this node knowing it. After maxCatchUpDelay, that group has at least loaded its alerts.
-// A held resolution outlasts a handback only in a copy, so none is held before copyFeature.
 func (s *alertSender) mustHoldResolutions(state *groupState) bool {
-	if len(state.resolutions) == 0 || s.config.Clock.Now().Sub(state.adoptionTime).Abs() >= maxCatchUpDelay || !s.canFetchCopies() {
+	if len(state.resolutions) == 0 || s.config.Clock.Now().Sub(state.adoptionTime).Abs() >= maxCatchUpDelay {
 		return false
 	}
 	// Two evaluators that cannot reach each other adopt each other's alerts continually.
@@ -176,8 +170,7 @@ func (s *alertSender) listNotifications(state *groupState) (notifications []noti
 	s.markedResolutions = map[string]resolution{}
 	for labels, item := range resolutions {
 		isMarked, hasStoredEnd := s.checkMark(labels, item)
-		isLeftToSuccessor := item.StartsAt.Before(s.unconfirmedHandoverTime) && item.EndsAt.After(s.store.getKnownTime())
-		isUnsent := !isLeftToSuccessor && item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) ||
+		isUnsent := item.isUnsent(state.time, state.predecessorTime, s.getSentTime(), s.isCopyCurrent) ||
 			hasStoredEnd && state.undeliveredStartTimes[labels].Equal(item.StartsAt) && !s.deliveredStartTimes[labels].Equal(item.StartsAt)
 		if isUnsent && !s.isOutdated(state) {
 			item.EndsAt, startTimes[labels], isReplay = s.config.Clock.Now().Add(resendInterval).UTC(), item.StartsAt, true
@@ -235,8 +228,6 @@ type alertSender struct {
 	hasAborted bool
 	// isCopyCurrent is set if another evaluator has answered during the last getConfirmedState.
 	isCopyCurrent bool
-	// unconfirmedHandoverTime is the result of getUnconfirmedHandoverTime in the last getConfirmedState.
-	unconfirmedHandoverTime time.Time
 	// recoveryTime is when isAwaitingSuccessor has first found the bucket readable, or zero.
 	recoveryTime time.Time
 }
@@ -263,10 +254,6 @@ func (s *alertSender) sendAlerts(ctx context.Context) (time.Duration, error) {
 	if err != nil || state == nil {
 		s.hasRestarted = false
 		return resendInterval, err
-	}
-	// Only the stored alerts show exactly what the successor has sent, so a replay waits for them.
-	if time.Since(s.unconfirmedHandoverTime) < handbackReadTimeout && s.hasUnsavedReplay(state) {
-		return handbackPollInterval, nil
 	}
 	// An evaluation may have become due or ended during the confirmation. With a slow bucket one always has, so a delivery restarts only once.
 	if !s.hasRestarted && !s.store.isUnreachable.Load() && (s.getSuccessorDelay(state) > 0 || s.hasUnsavedReplay(state)) {
@@ -394,7 +381,6 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 		}
 	}
 	s.isCopyCurrent = s.isCopyConfirmedSince(s.tenant, checkTime)
-	s.unconfirmedHandoverTime = s.getUnconfirmedHandoverTime(hasReadStore)
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -407,16 +393,6 @@ func (s *alertSender) getConfirmedState(ctx context.Context) (*groupState, error
 		return nil, errNotEvaluating
 	}
 	return state, nil
-}
-
-// getUnconfirmedHandoverTime returns handoverTime if neither a copy nor the stored alerts show what the successor has sent since, and
-// otherwise the zero time.
-func (s *alertSender) getUnconfirmedHandoverTime(hasReadStore bool) time.Time {
-	handoverTime := s.handoverTime.Load()
-	if handoverTime == nil || hasReadStore || s.canFetchCopies() || s.store.getKnownTime().After(*handoverTime) {
-		return time.Time{}
-	}
-	return *handoverTime
 }
 
 // waitForCurrentState returns the published state once it is not outdated, or after copyConfirmationTimeout.

@@ -10,8 +10,6 @@ import (
 	prometheusmodel "github.com/prometheus/common/model"
 
 	"ringlog/internal/require"
-	"ringlog/internal/ring"
-	"ringlog/internal/ring/ringtest"
 )
 
 func TestAlertThatFiresOnlyInSkippedEvaluationsIsSent(t *testing.T) {
@@ -65,13 +63,9 @@ func TestCorrectedRecordingRuleWithoutEarlierSeriesSendsItsSampleAtOnce(t *testi
 	})
 }
 
-func TestHandbackAtClusterVersion1KeepsAResolutionWhileAnotherGroupHangs(t *testing.T) {
+func TestHandbackKeepsAResolutionWhileAnotherGroupHangs(t *testing.T) {
 	var endTime atomic.Pointer[time.Time]
 	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
-		c.stopNodes()
-		members := ringtest.NewNodes(3)
-		c.rings = ring.NewStaticProvider(ringtest.Modify(c.t, ringtest.NewRing(c.t, members), func(state *ring.State) { state.ClusterVersion = 1 }))
-		c.startNodes()
 		c.setQueryDelay("1", 5*time.Minute)
 		c.storeGroup(Group{Name: "slow", Rules: []Rule{{Alert: "B", Expression: "1"}}})
 		c.storeGroup(newGroupWithInterval(time.Second))

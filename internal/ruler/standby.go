@@ -16,7 +16,6 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
-	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -24,8 +23,6 @@ import (
 // it cannot read the bucket, and the alerts if they are later than the stored ones. An evaluator fetches copies too, if another one may
 // have replaced it for a while without storing its alerts, and uses their rules if those are later than its own. A candidate
 // reads each announced edit itself, so an evaluator that cannot read the edit gets it from that candidate.
-
-var copyFeature = version.Feature{Name: "copies of rules and alerts on the other candidates", Version: 2}
 
 const (
 	// copyInterval spaces the polls of a node without the bucket. The others poll once in assignmentInterval.
@@ -410,15 +407,7 @@ func (t *tenantRunner) fetchOwnCopy(ctx context.Context) {
 	t.fetchCopies(ctx, tenantsByPeer, t.getGroups() == nil, copyConfirmationTimeout)
 }
 
-func (r *Ruler) canFetchCopies() bool {
-	current := r.config.Rings.Current()
-	return current != nil && current.GetClusterVersion() >= copyFeature.Version
-}
-
 func (r *Ruler) fetchCopies(ctx context.Context, tenantsByPeer map[model.Peer][]string, includesHeld bool, timeout time.Duration) {
-	if !r.canFetchCopies() {
-		return
-	}
 	peers := slices.Collect(maps.Keys(tenantsByPeer))
 	// The copies of a peer that fails stay as they are.
 	_ = parallel.Runner{}.RunTasks(len(peers), maxParallelRequests, func(index int) error {

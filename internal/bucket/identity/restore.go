@@ -8,7 +8,6 @@ import (
 	"fmt"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/version"
 )
 
 // errRestoreFinished means that another call of Restore has finished the same restore.
@@ -41,9 +40,6 @@ func Restore(ctx context.Context, store *bucket.Client, source string, checkUnus
 	}
 	return unfinished.ID, err
 }
-
-// FirstIDFeature covers RecordFirstID.
-var FirstIDFeature = version.Feature{Name: "the first cluster ID of a moved cluster", Version: 2}
 
 // firstIDPrefix precedes a cluster ID in the key of a copy of its first ID, from which Rebind restores that.
 const firstIDPrefix = "cluster/first-id-"

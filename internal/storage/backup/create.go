@@ -46,9 +46,6 @@ func Create(ctx context.Context, source, target *bucket.Client, publishLines fun
 		if !errors.Is(publishErr, compactor.ErrPublicationDamaged) {
 			return Summary{}, publishErr
 		}
-		if clusterVersion, err := ring.ReadClusterVersion(ctx, source); err != nil || clusterVersion < incompleteBackupFeature.Version {
-			return Summary{}, errors.Join(publishErr, err)
-		}
 		header.Format, header.OmittedRoots = incompleteInventoryFormat, []string{unpublishedRoot}
 	}
 	inventory, err := writeBackup(ctx, source, target, header, reporter)
@@ -107,9 +104,6 @@ func attemptBackup(ctx context.Context, source, target bucket.Bucket, inventory 
 	}
 	if inventory.ClusterVersion, err = ring.ReadClusterVersion(ctx, source); err != nil {
 		return inventory, err
-	}
-	if damage.Err() != nil && inventory.ClusterVersion < incompleteBackupFeature.Version {
-		return inventory, damage.Err()
 	}
 	slices.Sort(inventory.OmittedRoots)
 	if err := commitInventory(ctx, target, inventory); err != nil {

@@ -171,8 +171,9 @@ func TestBackupOfADamagedTenantFailsAndNamesIt(t *testing.T) {
 			damageSource(f, objects[0].Key())
 			_, err = f.writeBackup(newReporter(t))
 			requireErrorContains(t, err, `tenant "acme"`)
-			_, err = readInventory(t.Context(), f.destination, Newest)
-			requireErrorIs(t, err, errNoBackup)
+			inventory, err := readInventory(t.Context(), f.destination, Newest)
+			requireErrorIs(t, err, nil)
+			requireErrorContains(t, inventory.checkComplete(), rootKey)
 		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
-	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/repair"
 )
@@ -25,11 +24,9 @@ func TestDamagedLevel0ObjectLeavesABackupOfTheOtherTenants(t *testing.T) {
 	key := catalog.Level0Key(1, cluster.lines.flushEntry("acme").ID)
 	requireErrorIs(t, cluster.Put(ctx, key, []byte(readObjects(t, cluster)[key][:4])), nil)
 	cluster.lines.flushEntry("other")
-	// An earlier cluster version has no incomplete backups, so this one takes no number.
-	requireErrorIs(t, createBackup(), compactor.ErrPublicationDamaged)
-	requireErrorIs(t, ring.Reset(ctx, cluster, "ID", incompleteBackupFeature.Version), nil)
 	for range 2 {
 		err := createBackup()
+		requireErrorIs(t, err, compactor.ErrPublicationDamaged)
 		requireErrorContains(t, err, key)
 		requireErrorContains(t, err, "is incomplete")
 	}

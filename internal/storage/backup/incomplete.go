@@ -12,13 +12,10 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/ruler"
-	"ringlog/internal/version"
 )
 
 // One tenant's damage must not cost the others their backup. The inventory then omits the tenant's manifest or rules, and names that
 // root in OmittedRoots. Every command fails for such a backup unless it is told to accept it, and a prune keeps the last copy of the root.
-
-var incompleteBackupFeature = version.Feature{Name: "a backup that omits a damaged tenant", Version: 2}
 
 // unpublishedRoot stands in OmittedRoots for the level-0 objects whose publication has failed. Their tenants are unknown.
 const unpublishedRoot = "level0/"

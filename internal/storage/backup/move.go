@@ -80,10 +80,8 @@ func Move(ctx context.Context, source, target *bucket.Client, reporter *Reporter
 		if err := finishTarget(ctx, writer.store, clusterID, clusterVersion, entries, reporter); err != nil {
 			return err
 		}
-		if clusterVersion >= identity.FirstIDFeature.Version {
-			if err := identity.RecordFirstID(ctx, m.target, clusterID, m.cluster); err != nil {
-				return err
-			}
+		if err := identity.RecordFirstID(ctx, m.target, clusterID, m.cluster); err != nil {
+			return err
 		}
 		if err := ruler.CopyDeliveryHold(ctx, source, writer.store); err != nil {
 			return err

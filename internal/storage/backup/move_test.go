@@ -264,7 +264,9 @@ func TestRebindFailsOnceAMoveBindsItsTarget(t *testing.T) {
 	m := newTestMove(t)
 	rebind := sync.OnceValue(m.runRebind)
 	m.target.beforeWrite.Store(new(func(path string) {
-		if stored, _ := identity.ReadStatus(t.Context(), m.target); stored.IsRestoring && strings.HasSuffix(path, "/cluster/id.json") {
+		// The write that records FirstID precedes the commit of the move.
+		stored, _ := identity.ReadStatus(t.Context(), m.target)
+		if stored.IsRestoring && stored.FirstID != "" && strings.HasSuffix(path, "/cluster/id.json") {
 			_ = rebind() // The result is checked below.
 		}
 	}))

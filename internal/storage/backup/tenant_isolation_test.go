@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/knownbug"
-	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/layout"
 )
@@ -32,7 +31,6 @@ func TestDamagedTenantLeavesABackupOfTheOthers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, backups, target, ctx := startCluster(t), startBucket(t), startBucket(t), t.Context()
-			requireErrorIs(t, ring.Reset(ctx, cluster, "ID", incompleteBackupFeature.Version), nil)
 			cluster.lines.publishEntries("acme")
 			area, _ := layout.FindArea(rootKey)
 			objects, err := area.LoadSnapshot(ctx, cluster, rootKey)
@@ -61,7 +59,6 @@ func TestDamagedTenantLeavesABackupOfTheOthers(t *testing.T) {
 
 func TestPruneKeepsTheLastBackupOfAnOmittedRoot(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	requireErrorIs(t, ring.Reset(ctx, f.source, "ID", incompleteBackupFeature.Version), nil)
 	rulesKey := writeRules(t, f.source, "other")
 	f.requireBackup()
 	f.requireBackup()
