@@ -218,6 +218,9 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	if err := n.retryStartStep(ctx, "compare the data directory with the bucket", func(ctx context.Context) error { return n.checkDirectoryBucket(ctx, s) }); err != nil {
 		return err
 	}
+	if err := n.retryStartStep(ctx, "migrate the cluster", s.migrateCluster); err != nil {
+		return err
+	}
 	if err := n.loadSettings(ctx, s); err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 // checkDirectoryVersion precedes every other use of the data directory, which a later release may have written. An older
 // directory is fine: its node was absent during an upgrade.
 func (n *node) checkDirectoryVersion() error {
-	recorded := max(version.ReadDirectoryRecord(n.config.DataDirectory).Version, version.Supported.Min)
+	recorded := version.ReadDirectoryRecord(n.config.DataDirectory).Version
 	if err := version.Supported.CheckVersion(recorded); err != nil {
 		return fmt.Errorf("data directory %s: %w", n.config.DataDirectory, err)
 	}

@@ -92,7 +92,7 @@ func inspectRing(ctx context.Context, store bucket.Bucket, lowerBounds ...Versio
 		return nil, err
 	}
 	if found.clusterVersion = marker.Payload.ClusterVersion; found.Ring != nil {
-		found.clusterVersion = max(found.clusterVersion, found.Ring.ClusterVersion)
+		found.clusterVersion = max(found.clusterVersion, found.Ring.GetClusterVersion())
 	}
 	if err := version.Supported.CheckVersion(found.clusterVersion); err != nil {
 		return nil, err

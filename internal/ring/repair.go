@@ -64,7 +64,7 @@ func writeState(ctx context.Context, store bucket.Bucket, previous Stored, state
 // refuses queries until that is done, all level-0 objects are published, and each known ingester has rejoined, has
 // recorded a complete stop or is declared lost.
 func (s *RecoveryState) Rebuild(ctx context.Context, clusterID string) (Stored, error) {
-	state := State{ClusterID: clusterID, ClusterVersion: max(s.clusterVersion, version.Supported.Min), Recovering: true}
+	state := State{ClusterID: clusterID, ClusterVersion: cmp.Or(s.clusterVersion, version.Supported.Min), Recovering: true}
 	nodes := map[model.NodeID]Node{}
 	if s.Ring != nil {
 		state.Version = s.Ring.Version

@@ -93,8 +93,40 @@ func (s *State) findOutdatedNodes(registered []Node, target version.Cluster, isR
 	})
 }
 
-// ConfirmStart follows Register, and precedes serving. It returns version.ErrUnsupportedCluster unless the cluster version
-// is in supported. Otherwise it stays there while this start is the latest of a member.
+// MigrateCluster raises a cluster version below supported.Min, which no node of this release can serve beside an earlier
+// one. It returns version.ErrUnsupportedCluster while findRunning finds one of the earlier release's members. A process that
+// is paused or starts meanwhile is fenced, as after FinalizeUpgrade. migrateData precedes the change, and must be idempotent.
+func (u Updater) MigrateCluster(ctx context.Context, supported version.Range, findRunning func([]Node) []model.NodeID,
+	migrateData func() error,
+) error {
+	stored, err := Read(ctx, u.Bucket, Stored{})
+	if err != nil || stored.Ring == nil || stored.Ring.GetClusterVersion() >= supported.Min {
+		return err
+	}
+	runningIDs := findRunning(stored.Ring.GetServingNodes())
+	if len(runningIDs) == 0 {
+		if err := migrateData(); err != nil {
+			return err
+		}
+	}
+	_, err = u.updateRing(ctx, func(state *State) error {
+		switch {
+		case state.GetClusterVersion() >= supported.Min:
+			// Another start has migrated the cluster, so runningIDs may name nodes of this release.
+		case len(runningIDs) > 0:
+			return fmt.Errorf("%w: the cluster version is %d, this release supports %s, and %d nodes of an earlier release are running: %v; "+
+				"stop all nodes, or first upgrade to a release that supports both versions, and run 'ringlog admin finalize-upgrade'",
+				version.ErrUnsupportedCluster, state.GetClusterVersion(), supported, len(runningIDs), runningIDs[:min(len(runningIDs), maxNamedNodes)])
+		default:
+			state.ClusterVersion, state.PendingUpgrade = supported.Min, PendingUpgrade{}
+		}
+		return nil
+	})
+	return err
+}
+
+// ConfirmStart follows Register, and precedes serving. It returns version.ErrUnsupportedCluster if the cluster version
+// is later than supported. Otherwise it stays supported while this start is the latest of a member.
 func (u Updater) ConfirmStart(ctx context.Context, supported version.Range) error {
 	_, err := u.updateRing(ctx, func(state *State) error {
 		if supported.CheckVersion(state.PendingUpgrade.ClusterVersion) != nil {

@@ -28,7 +28,7 @@ type Range struct {
 }
 
 // Supported is the range of this binary. A release with a new Feature raises Max. Min is at most the previous release's Max.
-var Supported = Range{Min: 1, Max: 2}
+var Supported = Range{Min: 2, Max: 3}
 
 // ErrUnsupportedCluster reports a cluster version outside a Range. It wraps envelope.ErrUnsupportedVersion.
 var ErrUnsupportedCluster = fmt.Errorf("%w", envelope.ErrUnsupportedVersion)
@@ -43,15 +43,12 @@ func (r Range) String() string {
 	return fmt.Sprintf("%d-%d", r.Min, r.Max)
 }
 
-// CheckVersion returns ErrUnsupportedCluster unless r includes active. The version 0 is unknown, and passes.
+// CheckVersion returns ErrUnsupportedCluster if active is later than r. The data of every earlier version is readable, and a
+// starting node raises a version below r.Min; see ring.Updater.MigrateCluster.
 func (r Range) CheckVersion(active Cluster) error {
-	switch {
-	case active > r.GetMax():
+	if active > r.GetMax() {
 		return fmt.Errorf("%w: the upgrade to cluster version %d is finalized, and the release supports %s; use a later release",
 			ErrUnsupportedCluster, active, r)
-	case active != 0 && active < r.Min:
-		return fmt.Errorf("%w: the cluster version is %d, and the release supports %s; first upgrade to the releases in between, "+
-			"with 'ringlog admin finalize-upgrade' after each", ErrUnsupportedCluster, active, r)
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Each node runs one of two consecutive releases. TestMain lets the test binary itself decode the rings of both.
-var earlierRelease, laterRelease = version.Range{Min: 1, Max: 1}, version.Range{Min: 1, Max: 2}
+var earlierRelease, laterRelease = version.Range{Min: 2, Max: 2}, version.Range{Min: 2, Max: 3}
 
 func (w *world) getRingUpdater() ring.Updater {
 	return ring.Updater{Bucket: w.bucket, Environment: document.Environment{Sleep: w.sleepInEnvironment, Random: w.random.Uint64}}
@@ -104,8 +104,8 @@ func (s *trap) startFinalization() (resume func() error) {
 }
 
 func (s *trap) requireRefusedUpgrade(err error, reason string) {
-	if r := s.readRing().Ring; status.GetCode(err) != status.Conflict || !strings.Contains(err.Error(), reason) || r.ClusterVersion != 1 {
-		s.fail("expected a conflict with %q and cluster version 1, actual %v and %d", reason, err, r.ClusterVersion)
+	if r := s.readRing().Ring; status.GetCode(err) != status.Conflict || !strings.Contains(err.Error(), reason) || r.ClusterVersion != earlierRelease.Max {
+		s.fail("expected a conflict with %q and cluster version %d, actual %v and %d", reason, earlierRelease.Max, err, r.ClusterVersion)
 	}
 }
 
@@ -137,6 +137,6 @@ func TestUpgradeSurvivesARebuildOfTheRing(t *testing.T) {
 	s.rollBack(ring.Key, 0)
 	s.rebuildRing()
 	if r := s.readRing().Ring; !r.Recovering || r.ClusterVersion != laterRelease.Max {
-		t.Errorf("expected a rebuilt ring with cluster version 2, actual version %d", r.ClusterVersion)
+		t.Errorf("expected a rebuilt ring with cluster version %d, actual version %d", laterRelease.Max, r.ClusterVersion)
 	}
 }

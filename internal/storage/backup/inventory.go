@@ -168,7 +168,7 @@ func decodeInventory(data []byte) (inventory Inventory, _ error) {
 		return Inventory{}, fmt.Errorf("%w: %w", errCorrupt, err)
 	}
 	// A backup of an earlier cluster version has only formats that every later release reads.
-	if err := version.Supported.CheckVersion(max(inventory.ClusterVersion, version.Supported.Min)); err != nil {
+	if err := version.Supported.CheckVersion(inventory.ClusterVersion); err != nil {
 		return Inventory{}, err
 	}
 	for _, entry := range inventory.Objects {

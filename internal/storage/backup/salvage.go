@@ -15,7 +15,6 @@ import (
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/layout"
 	"ringlog/internal/tenant"
-	"ringlog/internal/version"
 )
 
 // Salvage makes a copy of a bucket that has no inventory a cluster of its own, in place, and returns the cluster ID. It keeps
@@ -62,7 +61,7 @@ func Salvage(ctx context.Context, copied *bucket.Client, isForced bool, reporter
 		if err := RecordMissingObjects(ctx, store, recoveryState, reporter); err != nil {
 			return err
 		}
-		return ring.Reset(ctx, store, clusterID, version.FirstCluster)
+		return ring.Reset(ctx, store, clusterID, 0)
 	})
 }
 

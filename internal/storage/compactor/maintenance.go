@@ -40,10 +40,6 @@ func (c *Compactor) Run(ctx context.Context) error {
 	loops.Go(func() error {
 		return c.runPeriodically(ctx, min(deferredSectionInterval, c.config.CompactionInterval), c.publishDeferredIfOwner)
 	})
-	loops.Go(func() error {
-		c.createMissingMarkers(ctx)
-		return nil
-	})
 	// Collection has its own loop, because listing a very large tenant takes longer than a compaction interval.
 	loops.Go(func() error {
 		// It takes two collections to find the keys that a restart has removed from the deletion queue, or that it has refused.
@@ -68,18 +64,6 @@ func (c *Compactor) publishDeferredIfOwner(ctx context.Context) error {
 		return nil
 	}
 	return c.PublishDeferred(ctx)
-}
-
-// createMissingMarkers upgrades the catalog of the first release, if this node owns level0Job.
-func (c *Compactor) createMissingMarkers(ctx context.Context) {
-	const retryInterval = time.Minute
-	for c.newOwnerSelector().shouldRunJob(ctx, level0Job) {
-		err := c.store.CreateMissingMarkers(ctx)
-		if err == nil || c.environment.Sleep(ctx, retryInterval) != nil {
-			return
-		}
-		c.config.Logger.Warn("creating version markers failed and is repeated", "error", err)
-	}
 }
 
 // runPeriodically runs task at random intervals with the given mean, so that nodes that start together desynchronize.
