@@ -10,17 +10,28 @@ import (
 	"ringlog/internal/slowtest"
 )
 
-const fourthFixturePath = "testdata/version4.zip"
+// runWithStateFixtures runs test for each fixture that has deletions, rules, usage, a backup and an export.
+func runWithStateFixtures(t *testing.T, test func(t *testing.T, archivePath string)) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	for _, name := range []string{"version4.zip", "version5.zip"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, "testdata/"+name)
+		})
+	}
+}
 
 // selectCompactedPushes returns the entries that the tenant varied had when testdata/write-fixture made its backup and its export.
 func selectCompactedPushes(t *testing.T, directory string) *fixtureTenant {
 	return readMatchingPushes(t, filepath.Join(directory, "pushes/varied/compacted*.json"))["varied"]
 }
 
-func TestDataOfTheFourthReleaseOpensWhole(t *testing.T) {
-	t.Parallel()
-	// The tenant pruned stores 2 lines, and imported the 1,690 of the export.
-	requireFixtureOpensWhole(t, fourthFixturePath, true, 2+1690, "checked", "deferred", "joined", "packed", "paged", "varied")
+func TestDataOfLaterReleasesOpensWhole(t *testing.T) {
+	runWithStateFixtures(t, func(t *testing.T, archivePath string) {
+		// The tenant pruned stores 2 lines, and imported the 1,690 of the export.
+		requireFixtureOpensWhole(t, archivePath, true, 2+1690, "checked", "deferred", "joined", "packed", "paged", "varied")
+	})
 }
 
 // requireFixtureTenantState checks what write_tenant_state of testdata/write-fixture has stored.
@@ -47,10 +58,12 @@ func requireFixtureTenantState(t *testing.T, cluster testCluster, directory stri
 	requireEqual(t, readIngestedBytes(recorded), readIngestedBytes([]byte(current.stdout)))
 }
 
-func TestDeletionsRulesUsageAndExportOfTheFourthReleaseRemain(t *testing.T) {
-	t.Parallel()
-	slowtest.SkipIfShort(t)
-	cluster, directory := startFixtureCluster(t, fourthFixturePath, true)
+func TestDeletionsRulesUsageAndExportOfEarlierReleasesRemain(t *testing.T) {
+	runWithStateFixtures(t, testStateAndExportRemain)
+}
+
+func testStateAndExportRemain(t *testing.T, archivePath string) {
+	cluster, directory := startFixtureCluster(t, archivePath, true)
 	requireFixtureTenantState(t, cluster, directory)
 
 	// The release has imported the export as the tenant imported.
@@ -61,10 +74,12 @@ func TestDeletionsRulesUsageAndExportOfTheFourthReleaseRemain(t *testing.T) {
 	}
 }
 
-func TestBackupOfTheFourthReleaseRestoresWhole(t *testing.T) {
-	t.Parallel()
-	slowtest.SkipIfShort(t)
-	directory := extractFixture(t, fourthFixturePath)
+func TestBackupsOfEarlierReleasesRestoreWhole(t *testing.T) {
+	runWithStateFixtures(t, testBackupRestoresWhole)
+}
+
+func testBackupRestoresWhole(t *testing.T, archivePath string) {
+	directory := extractFixture(t, archivePath)
 	backups, _ := serveFixtureBucket(t, filepath.Join(directory, "backup"))
 	restored, _ := serveFixtureBucket(t, t.TempDir())
 	runCommand(t, "admin", "restore", "--from", backups.URL, "--from-credentials-file", backups.CredentialsFile,

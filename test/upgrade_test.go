@@ -25,8 +25,10 @@ import (
 
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/version"
 )
 
 func extractFixture(t *testing.T, archivePath string) (directory string) {
@@ -136,13 +138,24 @@ func TestDataOfTheThirdReleaseOpensWhole(t *testing.T) {
 	requireFixtureOpensWhole(t, "testdata/version3.zip", true, 0, "checked", "deferred", "joined", "paged", "varied")
 }
 
-// requireFixtureOpensWhole reads a fixture as the release left it, after a resend and a flush, and after a compaction.
+// requireMigratedBucket checks the results of the migration at the start, which finalizes no upgrade.
+func requireMigratedBucket(t *testing.T, cluster testCluster) {
+	requireEqual(t, version.Supported.Min, cluster.getRing(t).ClusterVersion)
+	store := cluster.openBucket(t)
+	for _, key := range append(listKeys(t, store, "manifests/"), listKeys(t, store, "ledgers/")...) {
+		_, _, err := store.Get(t.Context(), document.MarkerPrefix+key, "")
+		requireNoError(t, err)
+	}
+}
+
+// requireFixtureOpensWhole reads a fixture as the release left it, after a resend and a flush, and after the upgrade and a compaction.
 // pushTenants lists its tenants of testdata/write-pushes, and otherEntryCount counts the entries that only later releases add.
 func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool, otherEntryCount int64, pushTenants ...string) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
 	cluster, directory := startFixtureCluster(t, archivePath, isBound)
+	requireMigratedBucket(t, cluster)
 	tenants := readFixtureTenants(t, directory)
 	requireEqual(t, pushTenants, slices.Sorted(maps.Keys(tenants)))
 	start := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -187,6 +200,7 @@ func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool, ot
 	getTokenClient("write").push(newStream(labels{"app": "new"}, baseTime, "after the upgrade"))
 	cluster.flush(t)
 	requireContent(1)
+	cluster.runAdmin(t, "finalize-upgrade").requireExit(0, "Raised the cluster version")
 	cluster.compact(t, 0)
 	requireContent(2)
 	report := cluster.verifyBucket(t)

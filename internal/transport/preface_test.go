@@ -55,7 +55,7 @@ func TestClientOfVersion4IsRefusedAndLearnsTheVersion(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The server closes the connection with unread bytes, so the read ends with a reset.
-	if reply, _ := io.ReadAll(socket); string(reply) != "RLRPC\x05\x00\x01\x01ca\x01\x00\x02\x00\x00\x00" {
+	if reply, _ := io.ReadAll(socket); string(reply) != "RLRPC\x05\x00\x01\x01ca\x02\x00\x03\x00\x00\x00" {
 		t.Fatalf("expected a preface of version 5, actual %q", reply)
 	}
 }

@@ -224,7 +224,7 @@ func TestSourcesAreNotReleasedBeforeTheVersionMarkerIsWritten(t *testing.T) {
 	})
 }
 
-func TestFirstReleasesCatalogGetsVersionMarkersAtStart(t *testing.T) {
+func TestFirstReleasesCatalogGetsVersionMarkers(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const key = "manifests/acme"
 		f.publishRecords(f.newRecord(push{"acme", 1, 1, time.Minute}))
@@ -233,7 +233,7 @@ func TestFirstReleasesCatalogGetsVersionMarkersAtStart(t *testing.T) {
 		for _, markerKey := range f.listKeys("versions/") {
 			requireNoError(t, f.bucket.Delete(t.Context(), markerKey))
 		}
-		f.runInBackground(time.Second, f.newCompactor())
+		requireNoError(t, f.newCompactor().store.CreateMissingMarkers(t.Context()))
 		requireNoError(t, errors.Join(f.bucket.Put(t.Context(), key, oldRoot), f.bucket.Delete(t.Context(), "ledgers/1")))
 		_, err := f.newCompactor().store.ReadManifest(t.Context(), "acme")
 		requireErrorNaming(t, err, key)
