@@ -8,12 +8,10 @@ import (
 	"strconv"
 	"strings"
 
-	"ringlog/internal/httpserver"
 	"ringlog/internal/push"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 	"ringlog/internal/ui"
-	"ringlog/internal/write/distributor"
 )
 
 // rsyslogPath is the default index and type of rsyslog, which sends one document in each request unless it is told otherwise.
@@ -85,12 +83,15 @@ func (s *server) serveBulk(writer http.ResponseWriter, request *http.Request, te
 		return err
 	}
 	setProductHeader(writer.Header())
+	hasErrors := slices.ContainsFunc([]byte(rejection.Items), func(item byte) bool {
+		return item&(push.ItemRejected|push.ItemKept) == push.ItemRejected
+	})
 	streamJSON(writer, request, func(stream *jsonStream) {
-		stream.buffer = fmt.Appendf(stream.buffer, `{"took":0,"errors":%t,"items":`, rejection.EntryCount > 0 && !isTelegraf(request))
+		stream.buffer = fmt.Appendf(stream.buffer, `{"took":0,"errors":%t,"items":`, hasErrors)
 		reason := rejection.Message
 		writeArray(stream, []byte(rejection.Items), func(item byte) {
 			stream.writeRaw(`{"`)
-			stream.writeRaw(push.BulkActions[item&^push.ItemRejected])
+			stream.writeRaw(push.BulkActions[item&^(push.ItemRejected|push.ItemKept)])
 			if item&push.ItemRejected == 0 {
 				stream.writeRaw(`":{"status":201}}`)
 				return
@@ -135,19 +136,8 @@ func isRsyslog(request *http.Request) bool {
 	return request.UserAgent() == "" && request.Header.Get("Accept") == "*/*" && request.Header.Get("Content-Type") == "application/json; charset=utf-8"
 }
 
-// getReliableConnection returns distributor.Request.ReliableConnection. rsyslog never resends after a complete response, and gives one
-// time to all messages of a read. An HTTP proxy may send a resend on the connection where it has received the first response.
-func getReliableConnection(request *http.Request, format push.Format) *distributor.Connection {
-	isPresent := func(name string) bool { return request.Header.Get(name) != "" }
-	if format != push.ElasticsearchBulk && format != push.ElasticsearchDocument || !isRsyslog(request) ||
-		slices.ContainsFunc([]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via"}, isPresent) {
-		return nil
-	}
-	return httpserver.GetConnectionValue[distributor.Connection](request.Context())
-}
-
 // isTelegraf recognizes Telegraf by its client library. It resends a batch for as long as the response has "errors":true, whatever
-// the statuses of the items, and sends no later line meanwhile.
+// the statuses of the items, and sends no later line meanwhile. So its rejected documents are kept, with a marker.
 func isTelegraf(request *http.Request) bool {
 	return strings.HasPrefix(request.UserAgent(), "elastic/6.")
 }

@@ -77,12 +77,21 @@ func TestOnlyRsyslogGetsAnIncompleteRetryableError(t *testing.T) {
 	}
 }
 
-func TestOnlyTelegrafGetsNoErrorFlagForARejectedItem(t *testing.T) {
+func TestBulkResponseHasTheErrorFlagUnlessEachDocumentHasAnEntry(t *testing.T) {
 	fixture := newInputFixture(t)
-	for userAgent, expected := range map[string]string{"elastic/6.2.37 (linux-amd64)": `"errors":false`, "elastic/7.0.32 (linux-amd64)": `"errors":true`} {
-		response, entryCount := fixture.sendRequest("POST /_bulk", "{\"index\":{}}\n{\"@timestamp\":1}\n{\"index\":{}}\n{}\n", "User-Agent", userAgent)
-		if body := response.Body.String(); !strings.Contains(body, expected) || !strings.Contains(body, `"status":400`) || entryCount != 1 {
-			t.Errorf("User-Agent %q: expected %s, a rejected item and 1 entry; actual %s and %d", userAgent, expected, body, entryCount)
+	const rejected, valid = "{\"index\":{}}\n{\"@timestamp\":1}\n", "{\"index\":{}}\n{}\n"
+	for _, test := range []struct {
+		userAgent, body, expectedFlag string
+		expectedCount                 int64
+	}{
+		{"elastic/6.2.37 (linux-amd64)", rejected + valid, `"errors":false`, 2},
+		{"elastic/6.2.37 (linux-amd64)", "{\"delete\":{}}\n" + valid, `"errors":true`, 1},
+		{"elastic/7.0.32 (linux-amd64)", rejected + valid, `"errors":true`, 1},
+	} {
+		response, entryCount := fixture.sendRequest("POST /_bulk", test.body, "User-Agent", test.userAgent)
+		body := response.Body.String()
+		if !strings.Contains(body, test.expectedFlag) || !strings.Contains(body, `"status":400`) || entryCount != test.expectedCount {
+			t.Errorf("expected %+v and a rejected item; actual %s and %d entries", test, body, entryCount)
 		}
 	}
 }

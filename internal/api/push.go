@@ -43,11 +43,14 @@ func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, ten
 	if err == nil {
 		mapping, err = push.ParseMapping(format, request.PathValue("index"), request.URL.RawQuery)
 	}
+	if err == nil && format == push.ElasticsearchBulk {
+		mapping.KeepsRejected = isTelegraf(request)
+	}
 	if err == nil {
 		batching, _ := request.Context().Value(batchingKey{}).(quorum.Batching)
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
-			Body: s.newUploadReader(writer, request.Body), Batching: batching, Mapping: mapping, ReliableConnection: getReliableConnection(request, format)})
+			Body: s.newUploadReader(writer, request.Body), Batching: batching, Mapping: mapping})
 	}
 	if err != nil && request.Header.Get("Expect") == "" {
 		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.

@@ -39,8 +39,12 @@ type Rejection struct {
 	Items string
 }
 
-// ItemRejected is set in the byte of Rejection.Items of each rejected event.
-const ItemRejected = 0x80
+// The flags in a byte of Rejection.Items.
+const (
+	ItemRejected = 0x80
+	// ItemKept is set beside ItemRejected if keepRejected has stored an entry for the event.
+	ItemKept = 0x40
+)
 
 // Decoder holds the buffers for decoding one push at a time.
 type Decoder struct {

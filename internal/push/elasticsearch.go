@@ -45,6 +45,7 @@ type bulkAction struct {
 func (d *Decoder) decodeBulk(request *Request, message []byte) {
 	e := d.beginEvents(request, message, elasticsearchLabelNames, nil)
 	d.hasEntryIDs = true
+	keepsRejected := request.Mapping != nil && request.Mapping.KeepsRejected
 	var items []byte
 	var action bulkAction
 	expectsDocument := false
@@ -58,11 +59,7 @@ func (d *Decoder) decodeBulk(request *Request, message []byte) {
 				continue
 			}
 		}
-		item := action.kind
-		if !e.decodeBulkItem(action) {
-			item |= ItemRejected
-		}
-		items, expectsDocument = append(items, item), false
+		items, expectsDocument = append(items, action.kind|e.decodeBulkItem(action, keepsRejected)), false
 	}
 	if expectsDocument || len(items) == 0 {
 		d.fail(status.Errorf(status.InvalidArgument, "the bulk request ends after %d items; expected an action line and a document line", len(items)))
@@ -101,11 +98,12 @@ func (s *jsonScanner) expectLineEnd() {
 	}
 }
 
-// decodeBulkItem reads the document of action, if it has one, and reports whether it is accepted.
-func (e *eventDecoder) decodeBulkItem(action bulkAction) bool {
+// decodeBulkItem reads the document of action, if it has one, and returns the flags of its item.
+func (e *eventDecoder) decodeBulkItem(action bulkAction, keepsRejected bool) (flags byte) {
 	e.eventLabels[serviceNameIndex+1].value = action.index
 	if action.kind == actionDelete {
-		return e.addDocument(nil, errUnsupportedAction)
+		e.addDocument(nil, errUnsupportedAction)
+		return ItemRejected
 	}
 	start := e.json.offset
 	line := e.readObject()
@@ -114,11 +112,13 @@ func (e *eventDecoder) decodeBulkItem(action bulkAction) bool {
 	switch {
 	case isActionLine(line):
 		e.fail(status.Errorf(status.InvalidArgument, "expected a document at byte %d, found the action line %.100q", start, line))
-		return false
+		return ItemRejected
 	case action.kind == actionUpdate:
-		return e.addDocument(nil, errUnsupportedAction)
+		e.addDocument(nil, errUnsupportedAction)
+		return ItemRejected
 	case len(action.id) > maxDocumentIDBytes:
-		return e.addDocument(line, errLongDocumentID)
+		e.addDocument(line, errLongDocumentID)
+		return ItemRejected
 	}
 	// A truncated ID would not distinguish its entry.
 	if len(action.id) == 0 || len(documentIDName)+len(action.id) > e.limits.MaxMetadataBytes || e.limits.MaxMetadataPairs == 0 {
@@ -130,7 +130,14 @@ func (e *eventDecoder) decodeBulkItem(action bulkAction) bool {
 	if timestamp == missingTimestamp && len(action.id) > 0 {
 		e.invalidate(`a document with an "_id" requires a time, such as in the field %.100q, so that a resend is stored once`, e.fields[0].path)
 	}
-	return e.addEvent(timestamp, line)
+	if e.addEvent(timestamp, line) {
+		return 0
+	}
+	if keepsRejected && e.keepRejected(timestamp, line) {
+		e.hasEntryIDs = false
+		return ItemRejected | ItemKept
+	}
+	return ItemRejected
 }
 
 // decodeDocument reads the one document of a request to the index API.

@@ -61,7 +61,9 @@ func TestI1DocumentIDsSurviveRebatching(t *testing.T) {
 		for _, id := range ids {
 			lines = append(lines, fmt.Sprintf(`{"create":{"_id":%q}}`, id), testDocument)
 		}
-		return mustDecode(t, newEventRequest(t, ElasticsearchBulk, "", lines...))
+		request := newEventRequest(t, ElasticsearchBulk, "", lines...)
+		request.Nonce = request.GenerateNonce()
+		return mustDecode(t, request)
 	}
 	original := decodeDocuments("c", "a", "b")
 	checkEqual(t, pairs{"_id": "c"}, original[0].Metadata)

@@ -26,10 +26,14 @@ type runBuffers struct {
 // result of decodeMessage.
 func (b *builder) buildRuns(request *Request, contentHash uint64) []model.Run {
 	b.sortRuns()
-	if !b.isImport {
-		b.assignOrigins(request, contentHash)
-	} else if !b.batch.HasStoredIdentities {
+	switch {
+	case b.batch.HasStoredIdentities, b.hasEntryIDs:
+	case b.isImport:
 		b.assignImportOrigins(request.KeyHash)
+	case request.Mapping != nil && request.Mapping.SeparatesDocuments && request.KeyHash == 0:
+		b.assignDocumentOrigins(request, contentHash)
+	default:
+		b.assignOrigins(request, contentHash)
 	}
 	if b.batch.Rejection.EntryCount > 0 {
 		b.removeRejectedEntries()
@@ -51,11 +55,8 @@ func (b *builder) sortRuns() {
 //
 // The origin 0 makes equal entries of different pushes one entry. That is safe only if the client's clock tells its
 // events apart: it has sub-millisecond digits, and has not given this timestamp to another entry of the run. A key never
-// replaces the content, since some clients send the same key with every push. IDs distinguish events with any clock.
+// replaces the content, since some clients send the same key with every push.
 func (b *builder) assignOrigins(request *Request, origin uint64) {
-	if b.hasEntryIDs {
-		return
-	}
 	for _, run := range b.runs {
 		entries := run.Entries
 		hasFineTimestamp := request.KeyHash == 0 && slices.ContainsFunc(entries, hasSubMillisecondDigits)

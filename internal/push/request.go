@@ -103,7 +103,8 @@ type Request struct {
 	KeyHash uint64
 	// Arrival is the result of NextArrival on the node that received the push from the client.
 	Arrival int64
-	// Nonce, unless it is 0, is the origin of the entries without a timestamp. It is a result of GenerateNonce on that node.
+	// Nonce, unless it is 0, is the origin of the entries whose resends cannot be recognized, such as those without a
+	// timestamp. It is a result of GenerateNonce on that node.
 	Nonce uint64
 	Body  []byte
 	// Mapping may be nil.

@@ -53,6 +53,9 @@ data_format = "value"
 data_type = "string"
 `}
 
+// coarseTelegraf sends equal batches for equal lines.
+var coarseTelegraf = agentProgram{telegraf.name, telegraf.arguments, telegraf.inputConfig + `precision = "1s"`}
+
 const telegrafBulkOutput = `
 [[outputs.elasticsearch]]
 urls = ["http://$ADDRESS"]
@@ -91,6 +94,9 @@ var rsyslogOutputWithIDs = `main_queue(queue.dequeueBatchSize="32")
 template(name="id" type="string" string="%uuid%")
 ` + formatRsyslogOutput(`bulkmode="on" dynbulkid="on" bulkid="id"`)
 
+// formatDistinctLine is for the protocols in which equal lines with one timestamp in two pushes are a resend.
+func formatDistinctLine(index int) string { return fmt.Sprintf(`%05d größe "quoted" C:\path`, index) }
+
 var agentCases = []struct {
 	// tenant also names the case.
 	tenant       string
@@ -99,19 +105,23 @@ var agentCases = []struct {
 	// query returns the lines of input.log.
 	query     string
 	lineCount int
+	// formatLine returns the line with an index.
+	formatLine func(index int) string
 }{
 	{"collector-grpc", collector, formatCollectorOutput("otlp_grpc", `endpoint: "$ADDRESS", tls: {insecure: true}`),
-		`{service_name="unknown_service"}`, 20_000},
+		`{service_name="unknown_service"}`, 20_000, formatDistinctLine},
 	{"collector-http", collector, formatCollectorOutput("otlp_http", `endpoint: "http://$ADDRESS"`),
-		`{service_name="unknown_service"}`, 20_000},
-	{"telegraf-bulk", telegraf, telegrafBulkOutput, `{index="telegraf"} | json | line_format "{{.tail_value}}"`, 20_000},
+		`{service_name="unknown_service"}`, 20_000, formatDistinctLine},
+	{"telegraf-bulk", telegraf, telegrafBulkOutput, `{index="telegraf"} | json | line_format "{{.tail_value}}"`, 20_000, formatDistinctLine},
+	{"telegraf-equal-batches", coarseTelegraf, telegrafBulkOutput + "metric_batch_size = 30\n",
+		`{index="telegraf"} | json | line_format "{{.tail_value}}"`, 3000, func(int) string { return "connection refused" }},
 	{"telegraf-ndjson", telegraf, formatTelegrafOutput("/ndjson?label_fields=name", "Bearer", "metrics"),
-		`{name="tail"} | json | line_format "{{.fields_value}}"`, 20_000},
+		`{name="tail"} | json | line_format "{{.fields_value}}"`, 20_000, formatDistinctLine},
 	{"telegraf-splunk", telegraf,
 		formatTelegrafOutput("/services/collector", "Splunk", `metrics.{"time": timestamp, "source": name, "event": fields.value}`),
-		`{source="tail"}`, 20_000},
-	{"rsyslog-bulk", rsyslog, formatRsyslogOutput(`bulkmode="on"`), `{index="system"} | json | line_format "{{.message}}"`, 20_000},
-	{"rsyslog-documents", rsyslog, formatRsyslogOutput(""), `{index="system"} | json | line_format "{{.message}}"`, 100},
+		`{source="tail"}`, 20_000, formatDistinctLine},
+	{"rsyslog-bulk", rsyslog, formatRsyslogOutput(`bulkmode="on"`), `{index="system"} | json | line_format "{{.message}}"`, 20_000, formatDistinctLine},
+	{"rsyslog-documents", rsyslog, formatRsyslogOutput(""), `{index="system"} | json | line_format "{{.message}}"`, 100, formatDistinctLine},
 }
 
 func createToken(t *testing.T, operator *client.Client, tenant string) string {
@@ -141,10 +151,9 @@ func TestRealAgentsDeliverEveryLine(t *testing.T) {
 		t.Run(testCase.tenant, func(t *testing.T) {
 			token, directory := createToken(t, newClient(t, operatorToken), testCase.tenant), t.TempDir()
 			t.Parallel()
-			// The lines differ, since equal ones with one timestamp in two pushes would be a resend.
 			var expected []string
 			for index := range testCase.lineCount {
-				expected = append(expected, fmt.Sprintf(`%05d größe "quoted" C:\path`, index))
+				expected = append(expected, testCase.formatLine(index))
 			}
 			require.NoError(t, os.WriteFile(filepath.Join(directory, "input.log"), []byte(strings.Join(expected, "\n")+"\n"), 0o600))
 			config := strings.NewReplacer("$ADDRESS", strings.TrimPrefix(nodeURL, "http://"), "$DIRECTORY", directory,
@@ -169,4 +178,25 @@ func TestRealAgentsDeliverEveryLine(t *testing.T) {
 			require.Equal(t, expected, actual)
 		})
 	}
+}
+
+func TestTelegrafContinuesAfterARejectedLineWhoseStartIsKept(t *testing.T) {
+	t.Parallel()
+	nodeURL, directory := clustertest.Start(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL, t.TempDir()
+	input := "before\noversized" + strings.Repeat("x", 2<<20) + "\nafter\n"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "input.log"), []byte(input), 0o600))
+	output := strings.Replace(telegrafBulkOutput, `auth_bearer_token = "$TOKEN"`, "metric_batch_size = 1", 1)
+	config := strings.NewReplacer("$ADDRESS", strings.TrimPrefix(nodeURL, "http://"), "$DIRECTORY", directory).
+		Replace(telegraf.inputConfig + output)
+	startTime := time.Now().Add(-time.Minute).UnixNano()
+	startServer(t, telegraf.name, map[string]string{"config": config}, telegraf.arguments...)
+	reader, err := client.New(client.Config{URL: nodeURL, Retry: client.RetryPolicy{Timeout: clustertest.StartTimeout}})
+	require.NoError(t, err)
+	countLines := func(filter string) int64 {
+		count, err := reader.CountEntries(t.Context(), `{index="telegraf"}`+filter, startTime, time.Now().UnixNano())
+		require.NoError(t, err)
+		return count
+	}
+	waittest.WaitUntil(t, time.Minute, "the last line has arrived", func() bool { return countLines(` |= "after"`) > 0 })
+	require.Equal(t, []int64{3, 1}, []int64{countLines(""), countLines(` |= "oversized" | ringlog_rejected="too_long"`)})
 }

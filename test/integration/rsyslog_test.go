@@ -22,7 +22,23 @@ import (
 // imtcp gives one time to all messages of a read, so a burst of equal messages gives equal requests.
 func TestRsyslogDeliversABurstOfEqualMessages(t *testing.T) {
 	t.Parallel()
-	const messageCount, operatorToken = 20_000, "operator-token-from-file"
+	for name, test := range map[string]struct {
+		output       string
+		messageCount int
+	}{
+		"ids":       {rsyslogOutputWithIDs, 20_000},
+		"bulk":      {formatRsyslogOutput(`bulkmode="on"`), 20_000},
+		"documents": {formatRsyslogOutput(""), 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sendEqualMessagesThroughRsyslog(t, test.output, test.messageCount)
+		})
+	}
+}
+
+func sendEqualMessagesThroughRsyslog(t *testing.T, output string, messageCount int) {
+	const operatorToken = "operator-token-from-file"
 	tokenPath := filepath.Join(t.TempDir(), "operator-token")
 	require.NoError(t, os.WriteFile(tokenPath, []byte(operatorToken), 0o600))
 	nodeURL := clustertest.Start(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--operator-token-file", tokenPath}}).Nodes[0].HTTPURL
@@ -38,7 +54,7 @@ module(load="imtcp")
 module(load="omelasticsearch")
 input(type="imtcp" address="127.0.0.1" port="0" listenPortFileName="$DIRECTORY/port")
 if $inputname != "imtcp" then stop
-` + rsyslogOutputWithIDs)
+` + output)
 	startTime := time.Now().Add(-time.Minute).UnixNano()
 	startServer(t, rsyslog.name, map[string]string{"config": config}, rsyslog.arguments...)
 
@@ -58,7 +74,7 @@ if $inputname != "imtcp" then stop
 	waittest.WaitUntil(t, 2*time.Minute, "all messages have arrived", func() bool {
 		storedCount, err = newClient(token).CountEntries(t.Context(), `{index="system"}`, startTime, time.Now().UnixNano())
 		require.NoError(t, err)
-		return storedCount >= messageCount
+		return storedCount >= int64(messageCount)
 	})
 	require.Equal(t, int64(messageCount), storedCount)
 }

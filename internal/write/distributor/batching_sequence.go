@@ -23,10 +23,8 @@ const (
 // reply, as an agent with a backlog does. quorum.WaitingTenants recognizes the others.
 //
 // The zero value is a new connection. Its first push is not held, since the client may connect for each push. batcher.mutex
-// guards the fields other than repeats.
+// guards the fields.
 type Connection struct {
-	repeats repeatDetector
-
 	tenant  *tenantState
 	endTime time.Time
 	// missingPushCount is how many of minSequentialPushes are missing since the tenant changed.

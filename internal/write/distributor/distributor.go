@@ -151,8 +151,6 @@ type Request struct {
 	Body          io.Reader
 	// Batching is the result of WaitForBatch.
 	Batching quorum.Batching
-	// ReliableConnection is nil unless the client never resends a push on a connection that has acknowledged it.
-	ReliableConnection *Connection
 }
 
 // Push stores the valid entries of request, and describes the invalid ones. If it returns no error, every valid entry
@@ -178,19 +176,6 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 		return push.Rejection{}, err
 	}
 	j.bodyBytes = int64(len(j.request.Body))
-	if request.ReliableConnection != nil && j.request.KeyHash == 0 {
-		var acknowledge func()
-		j.request.KeyHash, acknowledge = request.ReliableConnection.repeats.selectKeyHash(j.request.Body)
-		if j.request.KeyHash == 0 && lacksEntryIDs(&j.request) {
-			j.repeats = &request.ReliableConnection.repeats
-		}
-		defer func() {
-			if err == nil {
-				acknowledge()
-				request.ReliableConnection.repeats.acknowledgeEntries(j.entryHashes)
-			}
-		}()
-	}
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
 	j.request.Arrival, j.request.Nonce = push.NextArrival(d.config.Clock.Now()), j.request.GenerateNonce()
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
@@ -240,7 +225,8 @@ func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, bu
 
 // route processes a push here or on one of the tenant's distributors.
 func (d *Distributor) route(ctx context.Context, j *pushJob) (push.Rejection, error) {
-	if target, isRemote := d.selectDistributor(d.config.Rings.Current(), j); isRemote && j.repeats == nil {
+	current := d.config.Rings.Current()
+	if target, isRemote := d.selectDistributor(current, j); isRemote && j.request.CanForward(current.GetClusterVersion()) {
 		return d.forward(ctx, target, j)
 	}
 	return d.process(ctx, j)
@@ -255,9 +241,6 @@ type pushJob struct {
 	settingsVersion uint64
 	// firstArrival is the result of Config.ResolveArrival, or 0.
 	firstArrival int64
-	// repeats, unless it is nil, must see the entries, so the push is not forwarded. entryHashes is its result.
-	repeats     *repeatDetector
-	entryHashes []uint64
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
 	batching  quorum.Batching

@@ -110,9 +110,6 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	if batch.UntimedHash != 0 && j.firstArrival == 0 && d.config.ResolveArrival != nil {
 		return encodedPush{}, newUnavailableError(unresolvedArrivalError{batch.UntimedHash})
 	}
-	if j.repeats != nil {
-		j.entryHashes = j.repeats.separateRepeatedEntries(batch.Runs, j.request.Body)
-	}
 	if err := d.exemptFromExpiries(j.state.id, &batch, checkpoint); err != nil {
 		return encodedPush{}, err
 	}
