@@ -28,6 +28,7 @@ func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 			"Create the first operator token of a cluster with --bucket, which needs the bucket's credentials and no node.",
 		Example: "  ringlog admin token create --tenant acme --scope write --description 'log agents'\n" +
 			"  ringlog admin token create --tenant acme --scope read,write --expires 90d\n" +
+			"  ringlog admin token create --tenant acme --scope read --selector '{team=\"red\"}'\n" +
 			"  ringlog admin token create --tenants-from tenants.yaml --scope write > tokens.jsonl\n" +
 			"  ringlog admin token create --scope operator \\\n" +
 			"    --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=eu-west-1' > operator.token",
@@ -58,11 +59,13 @@ func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&scopeNames, "scope", nil, "`scopes`: any of read, write, rules and delete for a tenant; "+
+	flags.StringSliceVar(&scopeNames, "scope", nil, "`scopes`: any of read, write, rules, delete and tokens for a tenant; "+
 		"metrics for /metrics; operator for that, /admin and /debug/pprof")
 	flags.StringVar(&request.Tenant, "tenant", "", "tenant `ID`; an operator or metrics token has none")
+	flags.StringArrayVar((*[]string)(&request.Selectors), "selector", nil,
+		"limit the token to the streams that match this `selector`; if repeated, to those that match any")
 	flags.StringVar(&filePath, "tenants-from", "", "create a token for each tenant of this `file` of 'tenant apply', and print each as a line of JSON")
-	flags.BoolVar(&skipsExisting, "skip-existing", false, "omit the tenants of --tenants-from that have a valid token with the same scopes")
+	flags.BoolVar(&skipsExisting, "skip-existing", false, "omit the tenants of --tenants-from that have a valid token with the same scopes and selectors")
 	flags.StringVar(&request.Description, "description", "", "`text` that 'list' shows")
 	flags.StringVar(&expiryText, "expires", "", "`lifetime` such as 90d, or the RFC 3339 time at which the token expires (default never)")
 	cobra.CheckErr(command.MarkFlagRequired("scope"))
@@ -98,7 +101,8 @@ func (f *adminFlags) createTokensOfFile(command *cobra.Command, registry setting
 			return err
 		}
 		for _, token := range tokens {
-			if token.CheckValid(time.Now) == nil && slices.Equal(token.Scopes, template.GetSortedScopes()) {
+			if token.CheckValid(time.Now) == nil && slices.Equal(token.Scopes, template.GetSortedScopes()) &&
+				slices.Equal(token.Selectors, template.Selectors) {
 				delete(file.Tenants, tenant.ID(token.Tenant))
 			}
 		}

@@ -99,44 +99,45 @@ func (a *Access) authorizeOperator(request *http.Request, scope tenant.Scope) er
 	return err
 }
 
-// authorizeTenant returns the tenant of a request that needs scope.
-func (a *Access) authorizeTenant(request *http.Request, scope tenant.Scope) (string, error) {
-	tenantID, err := a.authenticateTenant(request, scope)
+// authorizeTenant returns the token of a request that needs scope. If it needs none, the result has only a Tenant.
+func (a *Access) authorizeTenant(request *http.Request, scope tenant.Scope) (tenant.Token, error) {
+	token, err := a.authenticateTenant(request, scope)
 	if err != nil || a.CheckTenantActive == nil {
-		return tenantID, err
+		return token, err
 	}
-	return tenantID, a.CheckTenantActive(tenantID)
+	return token, a.CheckTenantActive(token.Tenant)
 }
 
 // authenticateTenant is authorizeTenant without the state of the tenant.
-func (a *Access) authenticateTenant(request *http.Request, scope tenant.Scope) (string, error) {
+func (a *Access) authenticateTenant(request *http.Request, scope tenant.Scope) (none tenant.Token, _ error) {
 	headerTenant, err := getHeaderTenant(request)
 	if err != nil {
-		return "", err
+		return none, err
 	}
 	username, credential, err := getCredential(request)
 	if err != nil {
-		return "", err
+		return none, err
 	}
 	if err := a.updateSettings(request.Context(), credential); err != nil {
-		return "", err
+		return none, err
 	}
 	if err := a.checkSite(request, a.AllowedHosts); err != nil {
-		return "", err
+		return none, err
 	}
-	if credential == "" && a.trustsHeader() {
-		return cmp.Or(headerTenant, defaultTenant), nil
+	// A token that an anonymous client has created would stay valid after the cluster begins to require tokens.
+	if credential == "" && a.trustsHeader() && scope != tenant.ScopeTokens {
+		return tenant.Token{Tenant: cmp.Or(headerTenant, defaultTenant)}, nil
 	}
 	token, err := a.verifyScope(request.Context(), credential, scope)
 	if err != nil {
-		return "", err
+		return none, err
 	}
 	for _, claimedTenant := range []string{headerTenant, username} {
 		if claimedTenant != "" && claimedTenant != token.Tenant {
-			return "", status.Errorf(status.PermissionDenied, "the token does not belong to tenant %q", claimedTenant)
+			return none, status.Errorf(status.PermissionDenied, "the token does not belong to tenant %q", claimedTenant)
 		}
 	}
-	return token.Tenant, nil
+	return token, nil
 }
 
 // updateSettings obtains every confirmed change of the settings, unless no change could admit a request with credential.

@@ -95,7 +95,8 @@ func TestAccess(t *testing.T) {
 			}
 			return result
 		}
-		actualRead := formatResult(testCase.access.authorizeTenant(request, tenant.ScopeRead))
+		token, err := testCase.access.authorizeTenant(request, tenant.ScopeRead)
+		actualRead := formatResult(token.Tenant, err)
 		actualOperator := formatResult("ok", testCase.access.authorizeOperator(request, tenant.ScopeOperator))
 		if actualRead != testCase.expectedRead || actualOperator != testCase.expectedOperator {
 			t.Errorf("mode %s, loopback %t, headers %q: expected %s and %s, actual %s and %s", testCase.access.Mode,

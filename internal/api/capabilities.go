@@ -7,6 +7,7 @@ import (
 
 	prometheusmodel "github.com/prometheus/common/model"
 
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/status"
 	"ringlog/internal/version"
@@ -44,7 +45,7 @@ func (s *server) serveDrilldownLimits(writer http.ResponseWriter, request *http.
 
 func (s *server) serveFormatQuery(writer http.ResponseWriter, request *http.Request, _ string) error {
 	parameters := s.parseParameters(writer, request)
-	query := parameters.getQuery()
+	query := parameters.parseQuery(parameters.values.Get("query"), labelpolicy.Restriction{})
 	if parameters.err == nil {
 		return writeJSON(writer, request, map[string]string{"status": "success", "data": query.String()})
 	}

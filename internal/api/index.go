@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/labels"
@@ -22,7 +23,8 @@ const (
 	maxTargetLabels    = 64
 )
 
-// getSelector parses the optional parameter query: a selector, or a log query whose stages are ignored.
+// getSelector parses the optional parameter query: a selector, or a log query whose stages are ignored. The caller
+// applies the label policies.
 func (p *parameters) getSelector() model.Selector {
 	var selector model.Selector
 	var selectorError error
@@ -33,7 +35,7 @@ func (p *parameters) getSelector() model.Selector {
 	if selectorError == nil {
 		return selector
 	}
-	if query := p.getQuery(); query != nil && query.Log != nil {
+	if query := p.parseQuery(p.values.Get("query"), labelpolicy.Restriction{}); query != nil && query.Log != nil {
 		return query.Log.Selector()
 	}
 	p.fail("the parameter query must be a selector or a log query, not a metric query")
@@ -128,6 +130,7 @@ func (s *server) newVolumeHandler(resultType logql.ResultType) tenantHandler {
 		volumeRequest := labels.VolumeRequest{
 			Tenant: tenantID, Selector: selector, Steps: logql.Steps{Start: start, End: end},
 			Grouping: parameters.getVolumeGrouping(selector), Limit: parameters.getInteger("limit", defaultVolumeLimit, 1),
+			Restriction: parameters.getRestriction(),
 		}
 		if resultType == logql.ResultMatrix {
 			volumeRequest.Steps = parameters.getSteps(start, end)

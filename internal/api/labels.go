@@ -15,6 +15,7 @@ const defaultLabelRange = 6 * time.Hour
 func (p *parameters) getStreamRequest(tenantID string, defaultSince time.Duration, selectorNames ...string) labels.Request {
 	start, end := p.getRange(defaultSince)
 	request := labels.Request{Tenant: tenantID, TimeRange: model.TimeRange{Min: start, Max: end}}
+	request.Restriction = p.getRestriction()
 	for _, name := range selectorNames {
 		for _, text := range p.values[name] {
 			if text != "" {

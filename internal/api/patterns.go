@@ -72,10 +72,8 @@ func (s *server) countLevels(parameters *parameters, request metrics.Request, es
 		return nil
 	}
 	step := request.Steps.Step
-	parameters.runInSlot(func() (err error) {
-		request.Query, err = logql.Parse(fmt.Sprintf("sum by (detected_level) (count_over_time(%s | drop __error__ [%dns]))", request.Query, step))
-		return err
-	})
+	text := fmt.Sprintf("sum by (detected_level) (count_over_time(%s | drop __error__ [%dns]))", request.Query, step)
+	request.Query = parameters.parseQuery(text, parameters.getRestriction())
 	if parameters.err != nil {
 		return parameters.err
 	}

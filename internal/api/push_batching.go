@@ -46,6 +46,6 @@ func (a *Access) predictTenant(request *http.Request, scope tenant.Scope) (tenan
 	// With a live context, VerifyToken would wait for the bucket if it does not know the token.
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	tenantID, err := local.authorizeTenant(request.WithContext(ctx), scope)
-	return tenantID, err == nil
+	token, err := local.authorizeTenant(request.WithContext(ctx), scope)
+	return token.Tenant, err == nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringlog/internal/entrylist"
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/admission"
@@ -26,14 +27,17 @@ const (
 	cursorHeader = "X-Ringlog-Cursor"
 )
 
-// getQuery parses the required parameter query. It returns nil after an error.
-func (p *parameters) getQuery() (query *logql.Query) {
-	text := p.values.Get("query")
+// getQuery parses the required parameter query, and applies the label policies. It returns nil after an error.
+func (p *parameters) getQuery() *logql.Query {
+	return p.parseQuery(p.values.Get("query"), p.getRestriction())
+}
+
+func (p *parameters) parseQuery(text string, restriction labelpolicy.Restriction) (query *logql.Query) {
 	if text == "" {
 		p.fail("the parameter query is required")
 	}
 	p.runInSlot(func() (err error) {
-		query, err = logql.Parse(text)
+		query, err = logql.ParseRestricted(text, restriction)
 		return err
 	})
 	return query

@@ -43,28 +43,30 @@ func (a *Access) authorizeRepeatably(request *http.Request, authorize func(*Acce
 // tenantAuthorization is the authorization of one request. After its first success, it is safe for concurrent use.
 type tenantAuthorization struct {
 	scope tenant.Scope
-	// tenantID and deletionID are set by the first success.
-	tenantID, deletionID string
+	// token and deletionID are set by the first success.
+	token      tenant.Token
+	deletionID string
 }
 
 // authorizeRequest is Access.authorizeTenant. A repetition also fails if the tenant was deleted and resumed, which no revocation
 // shows for a request without a token.
 func (t *tenantAuthorization) authorizeRequest(access *Access, request *http.Request) error {
-	tenantID, err := access.authorizeTenant(request, t.scope)
+	token, err := access.authorizeTenant(request, t.scope)
 	if err != nil {
 		return err
 	}
+	tenantID := token.Tenant
 	var deletionID string
 	if access.GetLifecycle != nil {
 		deletionID = access.GetLifecycle(tenantID).GetTenantDeletionID()
 	}
-	if t.tenantID == "" {
+	if t.token.Tenant == "" {
 		if deletionID != "" {
 			if err := access.checkOwnerAtArrival(request, tenantID); err != nil {
 				return err
 			}
 		}
-		t.tenantID, t.deletionID = tenantID, deletionID
+		t.token, t.deletionID = token, deletionID
 	} else if deletionID != t.deletionID {
 		return status.Errorf(status.PermissionDenied, "tenant %q was deleted during the request", tenantID)
 	}

@@ -191,7 +191,10 @@ func (s *server) requireTenant(scope tenant.Scope, serve tenantHandler) handler 
 		if err != nil {
 			return err
 		}
-		tenantID := authorization.tenantID
+		if request, err = restrictRequest(request, authorization.token, scope); err != nil {
+			return err
+		}
+		tenantID := authorization.token.Tenant
 		if err := httpserver.AdmitTenant(request.Context(), tenantID); err != nil {
 			return err
 		}

@@ -83,14 +83,18 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 	if err := authorization.authorizeRequest(&s.Access, request); err != nil {
 		return err
 	}
+	request, err := restrictRequest(request, authorization.token, tenant.ScopeRead)
+	if err != nil {
+		return err
+	}
 	if err := s.Clock.WaitUntilTrusted(request.Context()); err != nil {
 		return err
 	}
 	var opened *tail.Tail
-	err := s.admitRead(s.controlQuery(func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
+	err = s.admitRead(s.controlQuery(func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
 		opened, err = s.openTail(writer, request, tenantID)
 		return err
-	}))(writer, request, authorization.tenantID)
+	}))(writer, request, authorization.token.Tenant)
 	if err != nil {
 		return err
 	}

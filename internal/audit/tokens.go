@@ -9,7 +9,11 @@ import (
 )
 
 func formatToken(token tenant.Token) string {
-	return fmt.Sprintf("id=%s scopes=%s", token.ID, token.Scopes)
+	text := fmt.Sprintf("id=%s scopes=%s", token.ID, token.Scopes)
+	if len(token.Selectors) > 0 {
+		text += fmt.Sprintf(" selectors=%s", token.Selectors)
+	}
+	return text
 }
 
 // DescribeToken is Describe for a change of token.

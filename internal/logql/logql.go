@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/logql/syntax"
@@ -54,7 +55,9 @@ const (
 type Query struct {
 	Log    *Pipeline
 	Metric *MetricPlan
-	tree   syntax.Expr
+	// Exclusions is set by ParseRestricted. It is not part of Canonical: a query applies it as it does deletions.
+	Exclusions model.Deletions
+	tree       syntax.Expr
 }
 
 // Canonical determines the result of a query for each entry. It is the form of a query in messages and in the keys of caches.
@@ -65,21 +68,15 @@ type Canonical struct {
 }
 
 // Parse parses and compiles a query. Its calls of now fail; see Query.WithCurrentTime.
-func Parse(text string) (*Query, error) {
-	return parseQuery(Canonical{Text: text}, syntax.MaxQueryBytes)
-}
+func Parse(text string) (*Query, error) { return ParseRestricted(text, labelpolicy.Restriction{}) }
 
 // ParseCanonical compiles a result of Query.GetCanonical, whose text may be longer than the client's.
 func ParseCanonical(canonical Canonical) (*Query, error) {
-	return parseQuery(canonical, syntax.MaxCanonicalBytes)
-}
-
-func parseQuery(source Canonical, maxBytes int) (*Query, error) {
-	tree, err := syntax.ParseWithLimit(source.Text, maxBytes)
+	tree, err := syntax.ParseWithLimit(canonical.Text, syntax.MaxCanonicalBytes)
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	return compileQuery(tree, source.CurrentTime)
+	return compileQuery(tree, canonical.CurrentTime)
 }
 
 func compileQuery(tree syntax.Expr, currentTime int64) (_ *Query, err error) {
@@ -120,6 +117,7 @@ func (q *Query) WithCurrentTime(currentTime int64) *Query {
 	if err != nil {
 		panic(fmt.Errorf("the second compilation of a valid query failed: %w", err))
 	}
+	compiled.Exclusions = q.Exclusions
 	return compiled
 }
 

@@ -87,3 +87,13 @@ func (s Selector) MatchesWithCheckpoints(key StreamKey, counter *checkpoint.Coun
 	}
 	return true
 }
+
+// With returns the selector that has the matchers of s, and those of other that s lacks.
+func (s Selector) With(other Selector) Selector { return slices.Concat(s, other.Without(s)) }
+
+// Without returns the matchers of s that other lacks.
+func (s Selector) Without(other Selector) Selector {
+	return slices.DeleteFunc(slices.Clone(s), func(a Matcher) bool {
+		return slices.ContainsFunc(other, func(b Matcher) bool { return a.Type == b.Type && a.Name == b.Name && a.Value == b.Value })
+	})
+}

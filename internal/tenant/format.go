@@ -14,6 +14,8 @@ import (
 // The objects are described in docs/formats/tenants.md.
 const (
 	formatVersion = 4
+	// teamTokenFormat replaces formatVersion in a page with a token of teamTokenFeature, so that no earlier release reads it.
+	teamTokenFormat = 5
 	// firstChecksumFormat and all later formats, unknown ones included, end each object with the same checksum member.
 	firstChecksumFormat = 3
 
@@ -111,7 +113,7 @@ func hasValidChecksum(data []byte) bool {
 }
 
 // decodeObject returns document.ErrDamaged if the object at key is corrupt, and envelope.ErrUnsupportedVersion if it is
-// intact and its format is later than formatVersion.
+// intact and its format is later than teamTokenFormat.
 func decodeObject(key string, data []byte, value any) error {
 	var decoded struct {
 		Format   int    `json:"format"`
@@ -124,8 +126,8 @@ func decodeObject(key string, data []byte, value any) error {
 	if (decoded.Format >= firstChecksumFormat || decoded.Checksum != "") && !hasValidChecksum(data) {
 		return document.NewDamageError(key, "does not match its checksum")
 	}
-	if decoded.Format > formatVersion {
-		return envelope.CheckVersion(decoded.Format, formatVersion)
+	if decoded.Format > teamTokenFormat {
+		return envelope.CheckVersion(decoded.Format, teamTokenFormat)
 	}
 	return json.Unmarshal(data, value)
 }

@@ -10,7 +10,7 @@ import (
 
 // encodeNewerObject returns an object of the next format, whose version has another type.
 func encodeNewerObject(t *testing.T) []byte {
-	data, err := encodeObject(map[string]any{"format": formatVersion + 1, "version": "7.1"})
+	data, err := encodeObject(map[string]any{"format": teamTokenFormat + 1, "version": "7.1"})
 	requireNoError(t, err)
 	return data
 }

@@ -12,9 +12,11 @@ import (
 	"strings"
 	"time"
 
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/model"
 	"ringlog/internal/redact"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 // Scope is one permission of a token.
@@ -26,11 +28,12 @@ const (
 	ScopeWrite    Scope = "write"
 	ScopeRules    Scope = "rules"
 	ScopeDelete   Scope = "delete"
+	ScopeTokens   Scope = "tokens"
 	ScopeOperator Scope = "operator"
 	ScopeMetrics  Scope = "metrics"
 )
 
-var tenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules, ScopeDelete}
+var tenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules, ScopeDelete, ScopeTokens}
 
 // A credential, the text that a client sends, is credentialPrefix, the token ID, "_" and a random secret.
 const (
@@ -43,11 +46,15 @@ const (
 
 // Token describes one access token. It does not contain the credential.
 type Token struct {
-	ID          string    `json:"id"`
-	Tenant      string    `json:"tenant,omitzero"`
-	Scopes      []Scope   `json:"scopes"`
-	Description string    `json:"description,omitzero"`
-	Created     time.Time `json:"created"`
+	ID     string  `json:"id"`
+	Tenant string  `json:"tenant,omitzero"`
+	Scopes []Scope `json:"scopes"`
+	// Selectors, unless it is empty, limits the token to some streams of its tenant.
+	Selectors   labelpolicy.Policy `json:"selectors,omitempty"`
+	Description string             `json:"description,omitzero"`
+	// CreatedBy is the audit.Entry.Actor of the tenant's administrator that has created the token. It is empty for an operator.
+	CreatedBy string    `json:"created_by,omitzero"`
+	Created   time.Time `json:"created"`
 	// Expires is the zero time if the token never expires, and Revoked unless it was revoked.
 	Expires time.Time `json:"expires,omitzero"`
 	Revoked time.Time `json:"revoked,omitzero"`
@@ -55,10 +62,12 @@ type Token struct {
 
 // TokenRequest describes a token to create. Its fields are those of Token.
 type TokenRequest struct {
-	Tenant      string    `json:"tenant"`
-	Scopes      []Scope   `json:"scopes"`
-	Description string    `json:"description"`
-	Expires     time.Time `json:"expires,omitzero"`
+	Tenant      string             `json:"tenant"`
+	Scopes      []Scope            `json:"scopes"`
+	Description string             `json:"description"`
+	Expires     time.Time          `json:"expires,omitzero"`
+	Selectors   labelpolicy.Policy `json:"selectors,omitempty"`
+	CreatedBy   string             `json:"-"`
 }
 
 // GetSortedScopes returns the Scopes of the requested Token.
@@ -96,8 +105,8 @@ func (t Token) validate() error {
 		return status.Errorf(status.InvalidArgument, "description has %d bytes; the limit is %d", len(t.Description), maxDescriptionBytes)
 	}
 	if t.HasScope(ScopeMetrics) {
-		if t.Tenant != "" || len(t.Scopes) > 1 {
-			return status.Errorf(status.InvalidArgument, "an operator or metrics token cannot have a tenant or another scope")
+		if t.Tenant != "" || len(t.Scopes) > 1 || len(t.Selectors) > 0 {
+			return status.Errorf(status.InvalidArgument, "an operator or metrics token cannot have a tenant, a selector or another scope")
 		}
 		return nil
 	}
@@ -108,7 +117,19 @@ func (t Token) validate() error {
 	if err := model.ValidateTenantID(t.Tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
 	}
-	return nil
+	if len(t.Selectors) > 0 && (t.HasScope(ScopeWrite) || t.HasScope(ScopeRules) || t.HasScope(ScopeDelete)) {
+		return status.Errorf(status.InvalidArgument, "scopes are %q, but a token with a selector can have only read and "+
+			"tokens, since pushes, rules and deletions concern all streams; create a separate token for those", t.Scopes)
+	}
+	return t.Selectors.Validate()
+}
+
+// teamTokenFeature covers the tokens for which needsTeamFormat holds. An earlier release would ignore their selectors.
+var teamTokenFeature = version.Feature{Name: "a token with a selector or the scope tokens, or one that a tenant creates", Version: 3}
+
+// needsTeamFormat reports whether a page with t must have teamTokenFormat.
+func (t Token) needsTeamFormat() bool {
+	return len(t.Selectors) > 0 || t.CreatedBy != "" || t.HasScope(ScopeTokens)
 }
 
 type storedToken struct {
@@ -191,8 +212,17 @@ func (r *Registry) createTokens(ctx context.Context, requests []TokenRequest, co
 		token := Token{
 			ID: hex.EncodeToString(id[:]), Tenant: request.Tenant, Scopes: request.GetSortedScopes(),
 			Description: redact.Tokens(request.Description), Created: r.getCurrentTime().UTC(), Expires: request.Expires.UTC(),
+			Selectors: request.Selectors, CreatedBy: request.CreatedBy,
 		}
-		if err := token.validate(); err != nil {
+		err := token.validate()
+		if err == nil && request.Selectors != nil && len(request.Selectors) == 0 {
+			err = status.Errorf(status.InvalidArgument, "selectors is empty; omit it to permit all streams")
+		}
+		if err == nil && token.needsTeamFormat() && !r.IsFeatureActive(teamTokenFeature) {
+			err = status.Errorf(status.Unimplemented, "%s needs cluster version %d; run 'ringlog admin finalize-upgrade'",
+				teamTokenFeature.Name, teamTokenFeature.Version)
+		}
+		if err != nil {
 			if len(requests) > 1 {
 				err = fmt.Errorf("element %d: %w", index, err)
 			}

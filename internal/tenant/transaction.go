@@ -146,6 +146,11 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 		keys = append(keys, key)
 		next.Pages[index] = pageReference{Key: key, Version: next.Version}
 		t.pages[index].header = next.header
+		for _, token := range t.pages[index].Tokens {
+			if token.needsTeamFormat() {
+				t.pages[index].Format = teamTokenFormat
+			}
+		}
 		t.pages[index].Changes.evictOldestChanges()
 		group.Go(func() error {
 			data, err := encodePage(&t.pages[index], &r.content.Load().pages[index])

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"ringlog/internal/block"
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/metrics"
@@ -26,6 +27,8 @@ type Request struct {
 	// Selectors selects every stream if it is empty.
 	Selectors []model.Selector
 	TimeRange model.TimeRange
+	// Restriction limits the streams further.
+	Restriction labelpolicy.Restriction
 }
 
 // IndexStats describes the data that a Request selects.
@@ -124,9 +127,14 @@ func (p *valueParameters) hasSums() bool {
 func (s *Service) queryStreams(
 	ctx context.Context, kind string, request Request, parameters valueParameters,
 ) (result valueSet, statistics wire.Statistics, err error) {
-	selectors := request.Selectors
+	selectors, rewrite := slices.Clone(request.Selectors), request.Restriction.NewRewriter()
 	if len(selectors) == 0 {
 		selectors = []model.Selector{nil}
+	}
+	for index := range selectors {
+		if selectors[index], err = rewrite(selectors[index]); err != nil {
+			return result, statistics, err
+		}
 	}
 	if parameters.Cell, err = s.coordinator.GetScope(ctx, request.Tenant, selectors[0], request.TimeRange); err != nil {
 		return result, statistics, err
@@ -138,6 +146,7 @@ func (s *Service) queryStreams(
 	slices.Sort(parameters.Selectors)
 	parameters.Selectors = slices.Compact(parameters.Selectors)
 	description := plan.Request{Kind: kind, Tenant: request.Tenant, ResultClass: memory.Aggregate}
+	description.Exclusions = request.Restriction.Exclusions
 	statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
 		set := newValueSet()
 		var err error

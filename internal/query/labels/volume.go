@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"ringlog/internal/block"
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/wire"
@@ -32,6 +33,8 @@ type VolumeRequest struct {
 	Steps    logql.Steps
 	Grouping VolumeGrouping
 	Limit    int
+	// Restriction limits the streams, but does not change Grouping.
+	Restriction labelpolicy.Restriction
 }
 
 // volumeParameters completes the valueParameters of projectVolume.
@@ -52,7 +55,8 @@ func (s *Service) GetVolume(ctx context.Context, request VolumeRequest) ([]logql
 			return nil, wire.Statistics{}, err
 		}
 	}
-	streams := Request{request.Tenant, []model.Selector{request.Selector}, model.TimeRange{Min: steps.Start, Max: steps.End - 1}}
+	timeRange := model.TimeRange{Min: steps.Start, Max: steps.End - 1}
+	streams := Request{request.Tenant, []model.Selector{request.Selector}, timeRange, request.Restriction}
 	set, statistics, err := s.queryStreams(ctx, "volume", streams, valueParameters{
 		Projection: projectVolume, Volume: volumeParameters{request.Grouping, block.Intervals{Start: steps.Start, Length: steps.Step}},
 	})

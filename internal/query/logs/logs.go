@@ -200,7 +200,10 @@ func (s *Service) getTailScope(request *Request) wire.Cell {
 }
 
 func (r *Request) describe(kind string) plan.Request {
-	return plan.Request{Kind: kind, Tenant: r.Tenant, Text: r.Query.String(), ResultClass: memory.LogResult}
+	return plan.Request{
+		Kind: kind, Tenant: r.Tenant, Text: r.Query.String(), ResultClass: memory.LogResult,
+		Exclusions: r.Query.Exclusions,
+	}
 }
 
 // Validate returns an error with the code status.InvalidArgument if r is not a valid request.

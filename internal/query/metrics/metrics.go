@@ -118,6 +118,7 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 	}
 	request.CurrentTime = cmp.Or(request.CurrentTime, s.coordinator.GetCurrentTime())
 	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
+	description.Exclusions = request.Query.Exclusions
 	needsPasses := false
 	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) (err error) {
 		scope, err := s.coordinator.GetScope(ctx, request.Tenant, nil, request.getTimeRange())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -117,6 +118,8 @@ type Request struct {
 	Text string
 	// ResultClass is memory.LogResult or memory.Aggregate.
 	ResultClass memory.Class
+	// Exclusions hides the streams that a label policy does not permit. It applies like the deletions of the tenant.
+	Exclusions model.Deletions
 }
 
 // Run calls execute under the timeout. It calls it again, from the start, after a wait for result memory. That memory
@@ -130,6 +133,9 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 		query = &Query{
 			coordinator: c, tenant: request.Tenant, isHeavy: admission.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
 			deletions: c.GetDeletions(request.Tenant),
+		}
+		if len(request.Exclusions) > 0 {
+			query.deletions = slices.Concat(query.deletions, request.Exclusions)
 		}
 		err = query.runWithRestarts(ctx, request.ResultClass, execute)
 	}
