@@ -58,8 +58,8 @@ func TestBadInputIsRefusedWithItsCause(t *testing.T) {
 			received := client.sendJSONPush(encodeJSONPush(newStream(labels{"app": "a"}, baseTime, line)))
 			if received.statusCode != http.StatusNoContent {
 				received.requireStatus(http.StatusTooManyRequests)
-				if delay := received.header.Get("Retry-After"); len(delay) != 1 || delay < "1" || delay > "5" {
-					t.Errorf("expected Retry-After from 1 to 5, actual %q", delay)
+				if delay, err := strconv.Atoi(received.header.Get("Retry-After")); err != nil || delay < 1 || delay > 30 {
+					t.Errorf("expected Retry-After from 1 to 30, actual %d with error %v", delay, err)
 				}
 				requireEqual(t, strconv.Itoa(index), client.queryValue(`sum(count_over_time({app="a"}[1m]))`, baseTime))
 				return

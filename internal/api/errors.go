@@ -11,10 +11,10 @@ import (
 	"ringlog/internal/status"
 )
 
-// Retry-After stays within these bounds, because some clients drop a batch rather than wait longer.
+// Retry-After stays within these bounds, because a client drops its batch if the delay exceeds the rest of its retry timeout.
 const (
 	minRetryAfterSeconds = 1
-	maxRetryAfterSeconds = 5
+	maxRetryAfterSeconds = 30
 )
 
 // prepareErrorResponse sets the headers that accompany err, and returns its HTTP status.

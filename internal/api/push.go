@@ -1,17 +1,14 @@
 package api
 
 import (
-	"io"
 	"net/http"
 
+	"ringlog/internal/httpserver"
 	"ringlog/internal/push"
 	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 	"ringlog/internal/write/distributor"
 )
-
-// maxDiscardedBytes bounds how much of a refused body is read and discarded.
-const maxDiscardedBytes = 256 << 20
 
 // handlePlainPush registers a push that is answered as Loki does: with 204, or with an error in text.
 func (s *server) handlePlainPush(pattern string, parseHeaders headerParser) {
@@ -52,11 +49,11 @@ func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, ten
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
 			Body: s.newUploadReader(writer, request.Body), Batching: batching, Mapping: mapping})
 	}
-	if err != nil && request.Header.Get("Expect") == "" {
-		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.
-		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
+	err = s.makeRetryable(request, err)
+	if code := status.GetCode(err); err != nil {
+		httpserver.DiscardBody(writer, request, code == status.RateLimited || code == status.Unavailable)
 	}
-	return rejection, s.makeRetryable(request, err)
+	return rejection, err
 }
 
 // makeRetryable turns a failure that is not the fault of the push into 503. Agents discard a batch after most other

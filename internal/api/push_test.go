@@ -98,8 +98,8 @@ func TestPushResponses(t *testing.T) {
 		if actual := response.Header.Get("Content-Type"); test.path == otlpPath && actual != test.contentType {
 			t.Errorf("%s: expected Content-Type %s, actual %s", test.path, test.contentType, actual)
 		}
-		if actual := response.Header.Get("Retry-After"); response.StatusCode == http.StatusTooManyRequests && actual != "5" {
-			t.Errorf("%s: expected Retry-After 5, actual %q", test.path, actual)
+		if actual := response.Header.Get("Retry-After"); response.StatusCode == http.StatusTooManyRequests && actual != "30" {
+			t.Errorf("%s: expected Retry-After 30, actual %q", test.path, actual)
 		}
 	}
 }

@@ -59,8 +59,8 @@ func TestStreamedResponseHonorsAcceptEncoding(t *testing.T) {
 	}
 }
 
-func TestRetryAfterIsFromOneToFiveSeconds(t *testing.T) {
-	for delay, expected := range map[time.Duration]string{0: "1", 1500 * time.Millisecond: "2", time.Hour: "5"} {
+func TestRetryAfterIsFromOneToThirtySeconds(t *testing.T) {
+	for delay, expected := range map[time.Duration]string{0: "1", 1500 * time.Millisecond: "2", time.Hour: "30"} {
 		header := http.Header{}
 		statusCode := prepareErrorResponse(header, &status.Error{Code: status.RateLimited, RetryAfter: delay, Cause: io.EOF})
 		if actual := header.Get("Retry-After"); statusCode != http.StatusTooManyRequests || actual != expected {

@@ -45,6 +45,8 @@ type connection struct {
 	// isResponding is true from the end of the handler of a wholly read HTTP/1 request until the connection is idle. The server
 	// reads meanwhile, but only to notice a disconnection.
 	isResponding atomic.Bool
+	// hasAbandonedBody makes the first Close linger.
+	hasAbandonedBody atomic.Bool
 	// value holds the result of GetConnectionValue.
 	value atomic.Value
 }
@@ -113,6 +115,10 @@ func (c *connection) Write(data []byte) (int, error) {
 }
 
 func (c *connection) Close() error {
+	if c.hasAbandonedBody.Swap(false) {
+		time.AfterFunc(lingerTime, func() { c.Close() })
+		return c.CloseWrite()
+	}
 	err := c.Socket.Close()
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()

@@ -68,6 +68,7 @@ type limitedListener struct {
 	// headConfirmationTime is the uptime at which the latest full wait of waitForHeadBudget began.
 	headConfirmationTime atomic.Int64
 	pauses               pauseMonitor
+	refusedBodies        refusedBodies
 
 	mutex                       sync.Mutex
 	connections                 map[*connection]struct{}

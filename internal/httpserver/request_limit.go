@@ -27,6 +27,7 @@ const (
 type trackedRequest struct {
 	connection *connection
 	weight     int64
+	body       *trackedBody
 	// start is the reading of getUptime when the handler began, and headStart when the server read the first byte.
 	start, headStart time.Duration
 	// exemptBytes is its part of headCounter.exemptBytes.
@@ -93,6 +94,7 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 		defer state.release()
 
 		body := &trackedBody{ReadCloser: request.Body, connection: current}
+		state.body = body
 		defer func() {
 			current.isResponding.Store(request.ProtoMajor == 1 && (request.ContentLength == 0 || body.isFinished.Load()))
 		}()

@@ -35,6 +35,8 @@ type Request[Target comparable] struct {
 	MinHedgeDelay, SizeTime time.Duration
 	// IsLate, if not nil, replaces those three fields, for a call that can be compared with concurrent ones.
 	IsLate func(elapsed time.Duration) bool
+	// IsSheddable means that a late attempt is not hedged. The call still moves on from a target that has failed.
+	IsSheddable bool
 	// IsRetryable reports whether another target might succeed after err.
 	IsRetryable func(err error) bool
 }
@@ -108,7 +110,7 @@ func Call[Target comparable, Result any](
 		condition := table.GetCondition(target)
 		hasFailed := condition == Unreachable || condition == Avoided && latest.startCondition < Avoided && nextCondition < Avoided
 		isExempt := elapsed >= minOverdueTime && isLate(elapsed/overdueFactor) || table.copyState(target).wasEjected(time.Now())
-		if nextCondition < Unreachable && (hasFailed || isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
+		if nextCondition < Unreachable && (hasFailed || !request.IsSheddable && isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
 			startNext()
 		}
 	}

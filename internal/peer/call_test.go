@@ -111,3 +111,18 @@ func TestHedgeDelayFollowsTheLatency(t *testing.T) {
 		}
 	})
 }
+
+func TestSheddableCallFailsOverButIsNotHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		targets := []*fakeTarget{{delay: time.Hour, unreachableTime: start.Add(time.Second)}, {}}
+		request := Request[*fakeTarget]{Targets: targets, Latency: new(Latency), MinHedgeDelay: testHedgeDelay, IsSheddable: true}
+		index, _ := Call(t.Context(), newFakeTable(), request, func(ctx context.Context, index int) (int, error) {
+			wait.Sleep(ctx, targets[index].delay)
+			return index, ctx.Err()
+		})
+		if index != 1 || time.Since(start) != time.Second {
+			t.Errorf("expected target 1 after 1s, actual target %d after %v", index, time.Since(start))
+		}
+	})
+}

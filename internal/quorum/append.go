@@ -23,7 +23,7 @@ type Record struct {
 	Placement            uint64
 	TimeRange            model.TimeRange
 	EntryCount, RawBytes int64
-	// IsAboveBaseline makes a replica that is nearly full refuse the record.
+	// IsAboveBaseline makes a replica that is nearly full refuse the record, and omits the copy for a replica that lags.
 	IsAboveBaseline bool
 	// IsLargeTenant makes the replicas flush and publish the record within seconds.
 	IsLargeTenant bool
@@ -45,9 +45,11 @@ type appendQuorum struct {
 	// deferredRank, unless it is noRank, gets the record only once another replica has stored it. It is the one replica
 	// with space in a full partition, which would otherwise keep a copy from each retry, and flush them all.
 	deferredRank int
-	isSent       [model.ReplicaCount]bool
-	votes        []replica.Vote
-	outcomes     outcomes
+	// laggingRank, unless it is noRank, gets the record only if the other two replicas form no quorum.
+	laggingRank int
+	isSent      [model.ReplicaCount]bool
+	votes       []replica.Vote
+	outcomes    outcomes
 	// ringVersion is the latest version that a reply has named.
 	ringVersion uint64
 	// isTenantWaiting is set if it is in any reply.
@@ -59,7 +61,9 @@ type appendQuorum struct {
 }
 
 func newAppendQuorum(p *ring.Partition) appendQuorum {
-	q := appendQuorum{deferredRank: noRank, isSent: p.Lost, votes: make([]replica.Vote, 0, model.ReplicaCount), outcomes: newOutcomes(p)}
+	q := appendQuorum{
+		deferredRank: noRank, laggingRank: noRank, isSent: p.Lost, votes: make([]replica.Vote, 0, model.ReplicaCount), outcomes: newOutcomes(p),
+	}
 	if q.outcomes.isQuorumImpossible() {
 		q.finish(q.outcomes.newError("write", nil))
 	}
@@ -68,8 +72,11 @@ func newAppendQuorum(p *ring.Partition) appendQuorum {
 
 // popRank returns the next rank to which the record is due, or noRank.
 func (q *appendQuorum) popRank() int {
+	if q.outcomes.failureCount > 0 || len(q.votes) >= model.QuorumSize {
+		q.laggingRank = noRank
+	}
 	for rank, isSent := range q.isSent {
-		if !isSent && (rank != q.deferredRank || len(q.votes) > 0) {
+		if !isSent && rank != q.laggingRank && (rank != q.deferredRank || len(q.votes) > 0) {
 			q.isSent[rank] = true
 			return rank
 		}

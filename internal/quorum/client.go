@@ -35,6 +35,7 @@ type Client struct {
 	rings       ring.Provider
 	incarnation model.Incarnation
 	retirements ring.Retirements
+	excessLags  appendLags
 
 	mutex      sync.Mutex
 	partitions map[model.PartitionID]*partitionState
@@ -172,13 +173,27 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	machine := newAppendQuorum(&p)
 	if c.environment.Now().Before(state.deferralExpiry) && !slices.Contains(p.Lost[:], true) {
 		machine.deferredRank = state.deferredRank
+	} else if record.IsAboveBaseline {
+		machine.laggingRank = c.excessLags.findLaggingRank(p.Replicas, c.environment.Now())
 	}
 	replies := make(chan Reply, model.ReplicaCount)
 	for !machine.isDone {
 		for rank := machine.popRank(); rank != noRank; rank = machine.popRank() {
-			c.environment.Send(getPeer(r, &p, rank), method, appendTimeout, newReplyCallback(rank, replies), prefix, record.Payload)
+			done := newReplyCallback(rank, replies)
+			if record.IsAboveBaseline {
+				done = c.excessLags.trackAppend(p.Replicas[rank], c.environment.Now(), done)
+			}
+			c.environment.Send(getPeer(r, &p, rank), method, appendTimeout, done, prefix, record.Payload)
 		}
-		reply, isReceived := c.environment.Receive(ctx, replies, 0)
+		var timeout time.Duration
+		if machine.laggingRank != noRank {
+			timeout = laggingReplicaDelay
+		}
+		reply, isReceived := c.environment.Receive(ctx, replies, timeout)
+		if !isReceived && ctx.Err() == nil && machine.laggingRank != noRank {
+			machine.laggingRank = noRank
+			continue
+		}
 		if !isReceived {
 			return machine.outcomes.newError("write", ctx.Err())
 		}

@@ -2,8 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"context"
-	"slices"
 	"sync"
 	"time"
 )
@@ -11,12 +9,11 @@ import (
 // baseLatencyPeriod is half of the time for which a Window remembers its lowest latency.
 const baseLatencyPeriod = 30 * time.Second
 
-// A timeout lasts tickCount ticks, which outlasts a stall. For excess pushes it lasts overloadTickCount within overloadDuration of
-// the last such timeout: under lasting overload, a long wait only fills the memory with bodies that are refused in the end.
+// Excess pushes that take yieldFactor times the target delay shrink their limit below Window.minBytes, down to one push at a time. A
+// size that follows the number of cores says nothing about the capacity of links and disks.
 const (
-	tickCount         = 10
-	overloadTickCount = 2
-	overloadDuration  = 2 * time.Second
+	yieldFactor   = 2
+	minYieldBytes = 32 << 10
 )
 
 // Window is the flow control of pushes. It bounds the bytes that one node has in progress anywhere in the cluster. Under
@@ -36,41 +33,44 @@ type Window struct {
 	ordinaryBytes int64
 	// tenantBytes divides heldBytes. It has no zero values.
 	tenantBytes map[string]int64
-	// waiters is in arrival order.
-	waiters []*windowWaiter
+	// queues has no empty elements. waiterCount sums their waiters.
+	queues       map[string]*tenantQueue
+	waiterCount  int
+	lastSequence uint64
+	released     throughput
 	// baseLatencies holds the lowest latency since periodStart, and that of the period before. It is what a slow disk or a
 	// long link costs without any queueing.
 	baseLatencies [2]time.Duration
 	periodStart   time.Time
-	// overloadTime is when an excess push last timed out.
+	// overloadTime is when a push was last refused.
 	overloadTime time.Time
 }
 
 // WindowRequest describes one push.
 type WindowRequest struct {
 	Tenant string
-	Bytes  int64
-	// Priority orders the waiters, lowest first. Among equal ones, the tenant that holds the least goes first.
+	// Bytes is positive.
+	Bytes int64
+	// Priority orders the tenants, lowest first. Among equal ones, the tenant that holds the least goes first. It is the admitted
+	// multiple of the baseline for an excess push, and otherwise 0.
 	Priority float64
 	// IsExcess means that the tenant is above its baseline.
 	IsExcess bool
 }
 
-type windowWaiter struct {
-	WindowRequest
-	granted chan struct{}
-}
-
-// NewWindow returns a window whose limit starts at minBytes and never falls below that.
+// NewWindow returns a window whose limit starts at minBytes.
 func NewWindow(minBytes int64, targetDelay time.Duration) *Window {
-	return &Window{minBytes: minBytes, targetDelay: targetDelay, limitBytes: minBytes, tenantBytes: map[string]int64{}}
+	return &Window{
+		minBytes: minBytes, targetDelay: targetDelay, limitBytes: minBytes,
+		tenantBytes: map[string]int64{}, queues: map[string]*tenantQueue{},
+	}
 }
 
 // GetUsage returns the limit and the number of waiting pushes.
 func (w *Window) GetUsage() (limitBytes int64, waiterCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.limitBytes, len(w.waiters)
+	return w.limitBytes, w.waiterCount
 }
 
 // GetBaseLatency returns the lowest recent latency.
@@ -80,59 +80,25 @@ func (w *Window) GetBaseLatency() time.Duration {
 	return min(w.baseLatencies[0], w.baseLatencies[1])
 }
 
-// Acquire waits until it holds request.Bytes, however many. It returns false if timeout passes or ctx ends first.
-func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout time.Duration) bool {
-	w.mutex.Lock()
-	if (w.hasRoomBesideOversized(request) || w.hasRoom()) && w.isBelowShare(request.Tenant) {
-		w.addBytes(request.Tenant, request.Bytes)
-		w.mutex.Unlock()
-		return true
-	}
-	waiter := &windowWaiter{request, make(chan struct{})}
-	w.waiters = append(w.waiters, waiter)
-	w.mutex.Unlock()
-
-	// A ticker drops the ticks that a paused process misses, so a pause refuses no push.
-	ticker := time.NewTicker(max(timeout/tickCount, 1))
-	defer ticker.Stop()
-	for tick := 0; tick < tickCount && (tick < overloadTickCount || !request.IsExcess || !w.isOverloaded()); tick++ {
-		select {
-		case <-waiter.granted:
-			return true
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	index := slices.Index(w.waiters, waiter)
-	if index >= 0 {
-		w.waiters = slices.Delete(w.waiters, index, index+1)
-		if request.IsExcess && ctx.Err() == nil {
-			w.overloadTime = time.Now()
-		}
-	}
-	return index < 0
-}
-
-func (w *Window) isOverloaded() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return time.Since(w.overloadTime) < overloadDuration
-}
-
 // Release returns the bytes of request, and adjusts the limit unless latency is 0.
 func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if latency > 0 {
 		// A push can wait for the whole of one sync before its own begins, so twice the base is no queueing yet.
-		if latency > w.targetDelay+2*min(w.baseLatencies[0], w.baseLatencies[1], w.targetDelay*5) {
+		switch delay := latency - 2*min(w.baseLatencies[0], w.baseLatencies[1], w.targetDelay*5); {
+		case request.IsExcess && delay > yieldFactor*w.targetDelay:
+			w.limitBytes = max(w.limitBytes-request.Bytes/2, min(minYieldBytes, w.minBytes))
+		case w.limitBytes < w.minBytes:
+			w.limitBytes = min(w.limitBytes+request.Bytes/2, w.minBytes)
+		case delay > w.targetDelay:
 			w.limitBytes = max(w.limitBytes-request.Bytes/2, w.minBytes)
-		} else if len(w.waiters) > 0 {
+		case w.waiterCount > 0:
 			w.limitBytes += request.Bytes / 2
 		}
 	}
+	w.released.advance(time.Now())
+	w.released.addBytes(request.Bytes)
 	w.addBytes(request.Tenant, -request.Bytes)
 	w.grantWaiters()
 }
@@ -165,50 +131,59 @@ func (w *Window) addBytes(tenant string, byteCount int64) {
 	}
 }
 
-// getShareBytes returns how much of the limit one tenant can take, so that its slow pushes never block all others.
-func (w *Window) getShareBytes() int64 { return w.limitBytes * 3 / 4 }
-
-func (w *Window) isBelowShare(tenant string) bool { return w.tenantBytes[tenant] < w.getShareBytes() }
-
-// isOversized reports whether one push of byteCount takes a tenant's whole share of the smallest limit.
-func (w *Window) isOversized(byteCount int64) bool { return byteCount >= w.minBytes*3/4 }
-
-// hasRoomBesideOversized reports whether request is an ordinary push that fits if the oversized pushes of all tenants together
-// count as one share. Those take seconds, and would otherwise close the window of a node whose cores are idle.
-func (w *Window) hasRoomBesideOversized(request WindowRequest) bool {
-	return !w.isOversized(request.Bytes) && w.ordinaryBytes < w.limitBytes-w.getShareBytes()
+// getLimitBytes returns the limit for request. A tenant that gets less than its baseline does not yield below w.minBytes.
+func (w *Window) getLimitBytes(request WindowRequest) int64 {
+	if request.Priority < 1 {
+		return max(w.limitBytes, w.minBytes)
+	}
+	return w.limitBytes
 }
 
-func (w *Window) hasRoom() bool {
-	if w.heldBytes < w.limitBytes {
+// getShareBytes returns how much of limitBytes one tenant can take, so that its slow pushes never block all others.
+func getShareBytes(limitBytes int64) int64 { return limitBytes * 3 / 4 }
+
+// isOversized reports whether one push of byteCount takes a tenant's whole share of w.minBytes.
+func (w *Window) isOversized(byteCount int64) bool { return byteCount >= getShareBytes(w.minBytes) }
+
+func (w *Window) canGrant(request WindowRequest) bool {
+	limitBytes := w.getLimitBytes(request)
+	shareBytes := getShareBytes(limitBytes)
+	if w.tenantBytes[request.Tenant] >= shareBytes {
+		return false
+	}
+	// For an ordinary push, the oversized pushes of all tenants together count as one share. Those take seconds, and would otherwise
+	// close the window of a node whose cores are idle.
+	if w.heldBytes < limitBytes || !w.isOversized(request.Bytes) && w.ordinaryBytes < limitBytes-shareBytes {
 		return true
 	}
 	var countedBytes int64
 	for _, byteCount := range w.tenantBytes {
-		countedBytes += min(byteCount, w.getShareBytes())
+		countedBytes += min(byteCount, shareBytes)
 	}
-	return countedBytes < w.limitBytes
+	return countedBytes < limitBytes
 }
 
-// grantWaiters restores the invariant that no waiter could be granted.
+// grantWaiters restores the invariant that the first waiter of no tenant could be granted.
 func (w *Window) grantWaiters() {
-	for len(w.waiters) > 0 {
-		next, hasRoom := -1, w.hasRoom()
-		for index, waiter := range w.waiters {
-			isEligible := (hasRoom || w.hasRoomBesideOversized(waiter.WindowRequest)) && w.isBelowShare(waiter.Tenant)
-			if isEligible && (next < 0 || w.compareWaiters(waiter, w.waiters[next]) < 0) {
-				next = index
+	for {
+		var next *tenantQueue
+		for _, queue := range w.queues {
+			if len(queue.waiters) > 0 && (next == nil || w.compareQueues(queue, next) < 0) && w.canGrant(queue.waiters[0].WindowRequest) {
+				next = queue
 			}
 		}
-		if next < 0 {
+		if next == nil {
 			return
 		}
-		w.addBytes(w.waiters[next].Tenant, w.waiters[next].Bytes)
-		close(w.waiters[next].granted)
-		w.waiters = slices.Delete(w.waiters, next, next+1)
+		waiter := next.waiters[0]
+		w.removeWaiter(next, 0)
+		w.addBytes(waiter.Tenant, waiter.Bytes)
+		close(waiter.granted)
 	}
 }
 
-func (w *Window) compareWaiters(a, b *windowWaiter) int {
-	return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(w.tenantBytes[a.Tenant], w.tenantBytes[b.Tenant]))
+func (w *Window) compareQueues(a, b *tenantQueue) int {
+	first, second := a.waiters[0], b.waiters[0]
+	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(w.tenantBytes[first.Tenant], w.tenantBytes[second.Tenant]),
+		cmp.Compare(first.sequence, second.sequence))
 }

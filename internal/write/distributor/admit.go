@@ -22,9 +22,9 @@ const (
 )
 
 var (
-	errBurstLimited = &status.Error{Code: status.RateLimited, RetryAfter: time.Second, Cause: errors.New(
-		"the cluster is overloaded: the tenants furthest above their baselines are temporarily limited; nothing of this push was stored")}
-	errOverloaded = status.Errorf(status.Unavailable, "the cluster is overloaded: the push waited %s for earlier ones to be acknowledged", maxWindowWait)
+	errBurstLimited = status.Errorf(status.RateLimited,
+		"the cluster is overloaded: the tenants furthest above their baselines are temporarily limited; nothing of this push was stored")
+	errOverloaded = status.Errorf(status.Unavailable, "the cluster is overloaded: earlier pushes take too long to be acknowledged")
 )
 
 // getSizeTime returns the part of a request's latency that its size explains.
@@ -99,12 +99,40 @@ func (j *pushJob) newWindowRequest(burst admission.Burst) admission.WindowReques
 	return request
 }
 
+func (d *Distributor) selectWindow(burst admission.Burst) *admission.Window {
+	if burst.IsActive {
+		return d.burstWindow
+	}
+	return d.baselineWindow
+}
+
+// isSheddable reports whether j is excess under overload. A hedge of it would only displace another push.
+func (d *Distributor) isSheddable(j *pushJob) bool {
+	return j.isAboveBaseline && d.burstWindow.IsOverloaded()
+}
+
+// scheduleRetry records the result of a client's push, and returns err with the delay after which there is room for a retry. A 429
+// waits only for the retries of its own tenant.
+func (d *Distributor) scheduleRetry(j *pushJob, err error) error {
+	now, byteCount := time.Now(), j.bodyBytes+pushOverheadBytes
+	schedule := &d.retries
+	switch {
+	case err == nil:
+		d.retries.RecordStored(now, byteCount)
+		j.state.retries.RecordStored(now, byteCount)
+		return nil
+	case isRateLimited(err):
+		schedule = &j.state.retries
+	case !errors.Is(err, errOverloaded):
+		return err
+	}
+	refusal, _ := errors.AsType[*status.Error](err)
+	return &status.Error{Code: refusal.Code, RetryAfter: max(refusal.RetryAfter, schedule.ScheduleRetry(now, byteCount)), Cause: err}
+}
+
 // routeInWindow is route within the node's flow control.
 func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admission.Burst) (push.Rejection, error) {
-	window, request := d.baselineWindow, j.newWindowRequest(burst)
-	if burst.IsActive {
-		window = d.burstWindow
-	}
+	window, request := d.selectWindow(burst), j.newWindowRequest(burst)
 	if !window.Acquire(ctx, request, maxWindowWait) {
 		return push.Rejection{}, d.refuseOverload(j, burst)
 	}

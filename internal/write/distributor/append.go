@@ -98,7 +98,7 @@ func (d *Distributor) appendToShard(ctx context.Context, r *ring.Ring, encoded r
 	encoded.Placement = placement
 	first := encoded.preferredIndex % len(shard)
 	request := peer.Request[ring.Partition]{
-		Targets: slices.Concat(shard[first:], shard[:first]), SkipsUnreachable: true,
+		Targets: slices.Concat(shard[first:], shard[:first]), SkipsUnreachable: true, IsSheddable: encoded.isSheddable,
 		Latency: &d.appendLatency, MinHedgeDelay: minAppendHedgeDelay, SizeTime: getSizeTime(int64(len(encoded.Payload))),
 		IsRetryable: func(err error) bool { return !errors.Is(err, quorum.ErrFenced) },
 	}

@@ -83,7 +83,9 @@ type Distributor struct {
 
 	burstWindow, baselineWindow, arrivalWindow *admission.Window
 	batcher                                    batcher
-	runningPushes                              runningPushes
+	// retries schedules the pushes that get errOverloaded.
+	retries       admission.RetrySchedule
+	runningPushes runningPushes
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState
@@ -165,14 +167,22 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	j := &pushJob{state: state, bodyBytes: max(request.ContentLength, 0), request: push.Request{
 		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey), Mapping: request.Mapping,
 	}, batching: request.Batching}
-	defer func() { d.countRefusedBytes(j, err) }()
+	defer func() {
+		d.countRefusedBytes(j, err)
+		err = d.scheduleRetry(j, err)
+	}()
 	burst, err := d.checkRate(j)
 	if err != nil {
 		return push.Rejection{}, err
 	}
+	finishUpload, isAdmitted := d.selectWindow(burst).AdmitUpload(j.newWindowRequest(burst))
+	if !isAdmitted {
+		return push.Rejection{}, d.refuseOverload(j, burst)
+	}
 	body := d.newPushBody(request)
 	defer body.release()
-	if j.request.Body, err = body.readAll(ctx, request); err != nil {
+	j.request.Body, err = body.readAll(ctx, request)
+	if finishUpload(); err != nil {
 		return push.Rejection{}, err
 	}
 	j.bodyBytes = int64(len(j.request.Body))

@@ -29,7 +29,7 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 	d.metrics.forwards.Inc()
 	nextHop := d.selectNextHop(target, j)
 	request := peer.Request[model.Peer]{
-		Targets: []model.Peer{nextHop, d.config.Server.GetPeer()}, Acceptable: peer.Slow,
+		Targets: []model.Peer{nextHop, d.config.Server.GetPeer()}, Acceptable: peer.Slow, IsSheddable: d.isSheddable(j),
 		Latency: &d.forwardLatency, MinHedgeDelay: d.forwardHedgeDelay, SizeTime: getSizeTime(j.estimateRawBytes()),
 		IsRetryable: func(err error) bool { return !isFinal(status.GetCode(err)) && getUntimedHash(err) == 0 },
 	}

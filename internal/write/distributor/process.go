@@ -128,11 +128,11 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		d.refund(j)
 		return encodedPush{}, err
 	}
-	isLarge := j.state.classifySize(time.Now())
+	isLarge, isSheddable := j.state.classifySize(time.Now()), d.isSheddable(j)
 	for index := range records {
 		records[index].IsLargeTenant = isLarge
 		records[index].Batching, records[index].IsTenantWaiting = j.batching, &j.state.isWaiting
-		records[index].IsAboveBaseline = isAboveBaseline
+		records[index].IsAboveBaseline, records[index].isSheddable = isAboveBaseline, isSheddable
 		recordBytes += int64(cap(records[index].Payload))
 	}
 	return encodedPush{records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation}, nil

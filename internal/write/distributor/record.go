@@ -37,6 +37,8 @@ type record struct {
 	// stored before the previous record: if that one failed, a resend would give its entries a later Arrival, and so
 	// order them after the entries of this one.
 	followsPrevious bool
+	// isSheddable is the result of Distributor.isSheddable.
+	isSheddable bool
 }
 
 func sumRawBytes(entries []model.Entry) (byteCount int64) {

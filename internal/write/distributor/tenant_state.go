@@ -28,6 +28,8 @@ type tenantState struct {
 	group      atomic.Pointer[distributorGroup]
 	// isWaiting is the latest result of quorum.WaitingTenants that has reached this node.
 	isWaiting atomic.Bool
+	// retries schedules the pushes that get 429 from this node.
+	retries admission.RetrySchedule
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex

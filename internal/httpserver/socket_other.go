@@ -2,8 +2,13 @@
 
 package httpserver
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 func getReceivedBytes(int) int64 { return 0 }
 
 func getReceiveIdleDuration(int) time.Duration { return 0 }
+
+func swapInitialBuffer(*net.TCPListener, int) int { return 0 }

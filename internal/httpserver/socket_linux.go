@@ -1,0 +1,43 @@
+package httpserver
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// getReceivedBytes returns the number of bytes that the kernel has received on a TCP socket, or 0 if that is unknown.
+func getReceivedBytes(descriptor int) int64 {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int64(info.Bytes_received)
+}
+
+// getReceiveIdleDuration returns a lower bound of the time since the kernel last received data on a TCP socket.
+func getReceiveIdleDuration(descriptor int) time.Duration {
+	const maxKernelTick = 10 * time.Millisecond
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxKernelTick)
+}
+
+// swapInitialBuffer sets the size of the receive buffer with which the connections of listener start, and returns the previous one.
+// It does nothing if the listener is closed, or before Linux 5.15.
+func swapInitialBuffer(listener *net.TCPListener, byteCount int) (previousBytes int) {
+	socket, _ := listener.SyscallConn() // It fails only for nil.
+	_ = socket.Control(func(descriptor uintptr) {
+		// SO_RCVBUF doubles its argument. It also locks the size, which would limit each upload to that much in a round trip.
+		unlock := func() error { return unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) }
+		if unlock() == nil {
+			previousBytes, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, byteCount/2)
+			_ = unlock()
+		}
+	})
+	return previousBytes
+}
