@@ -15,9 +15,9 @@ import (
 
 	"ringlog/internal/client"
 	"ringlog/internal/client/migration"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/model"
+	"ringlog/internal/push"
 )
 
 // importFixture exports and imports the tenants of one cluster. The entries lie within importedDuration after baseTime.
@@ -222,53 +222,39 @@ func TestImportStoresNoLineAgainThatHasAnotherIdentity(t *testing.T) {
 	}
 }
 
-func TestImportFailsBeforeItReordersOrRepeatsLines(t *testing.T) {
+func TestImportAfterALaterPartOfATieStoresEachLineOnceAndReportsTheOrder(t *testing.T) {
 	t.Parallel()
 	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
-	requireRefusal := func(target, source, expectedError string) {
-		expected := f.listRows(target)
-		if _, err := f.importRows(target, f.exportAll(source)); err == nil || !strings.Contains(err.Error(), expectedError) {
-			t.Errorf("the import into %s has the error %v; expected %q", target, err, expectedError)
-		}
-		requireEqual(t, expected, f.listRows(target))
-	}
 	for _, offset := range []int64{0, 1} {
 		source, target := fmt.Sprint("source", offset), fmt.Sprint("target", offset)
 		f.pushTie(source, "", offset, []string{"started"}, model.Label{Name: model.DetectedLevelLabel, Value: "info"})
 		f.pushTie(source, "", offset, []string{"declined"}, model.Label{Name: model.DetectedLevelLabel, Value: "error"})
 		f.requireImport(target, f.exportRange(source, `{app="a"} |= "declined"`, 0, importedDuration))
-		requireRefusal(target, source, "not the order of the input")
-		unverified := migration.Import{Server: f.newClient(target), SkipsVerification: true, ReportProgress: func(migration.Progress) {}}
-		_, err := unverified.PushRows(t.Context(), strings.NewReader(f.exportAll(source)))
-		requireNoError(t, err)
+		if _, err := f.importRows(target, f.exportAll(source)); err == nil || !strings.Contains(err.Error(), "another order") {
+			t.Errorf("the import into %s has the error %v; expected a report of the order", target, err)
+		}
 		requireEqual(t, slices.Sorted(slices.Values(f.listRows(source))), slices.Sorted(slices.Values(f.listRows(target))))
 	}
-	f.pushTie("twice", "", 1, []string{"line", "line"})
-	f.pushTie("once", "key", 1, []string{"line"})
-	requireRefusal("once", "twice", "fewer equal lines")
-	// Only an agent's origin has a level that the server detects but does not imply.
-	const line = "10:00:00 uvicorn.error INFO connection opened"
-	f.pushTie("twice-detected", "", 1, []string{line, line})
-	f.pushTie("once-explicit", "", 1, []string{line}, model.Label{Name: model.DetectedLevelLabel, Value: "info"})
-	requireRefusal("once-explicit", "twice-detected", "fewer equal lines")
 }
 
-func TestImportOfAGrownTieWithLevelsStoresEachLineOnceOrNothing(t *testing.T) {
+func TestImportOfAGrownTieWithLevelsStoresEachLineOnceWithoutTheScopeRead(t *testing.T) {
 	t.Parallel()
 	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	writeOnly := f.startWriteOnlyGateway()
 	// A row is a line and its explicit level. The identity rules imply the level error for ambiguousLine, and the server detects info.
 	type rows = [][2]string
 	const ambiguousLine = "10:00:00 uvicorn.error INFO connection opened"
 	retry, detected, implied := rows{{"retry", "warn"}}, rows{{ambiguousLine, ""}}, rows{{ambiguousLine, "error"}}
 	alternating := slices.Repeat(rows{{"declined", "error"}, {"paid", ""}}, 150)
 	for name, c := range map[string]struct {
-		earlier, later        rows
-		filter, expectedError string
+		earlier, later rows
+		filter         string
 	}{
-		"becomes-large": {earlier: retry, later: slices.Concat(alternating, retry), expectedError: "fewer equal lines"},
+		"becomes-large": {earlier: retry, later: slices.Concat(alternating, retry)},
 		"stays-large":   {earlier: slices.Concat(retry, alternating), later: retry},
+		"filtered":      {earlier: alternating, later: retry, filter: ` != "paid"`},
 		"implied":       {earlier: detected, later: implied},
-		"only-implied":  {earlier: detected, later: implied, filter: ` | detected_level="error"`, expectedError: "differs only in its level"},
+		"only-implied":  {earlier: detected, later: implied, filter: ` | detected_level="error"`},
 	} {
 		source, target := "source-"+name, "target-"+name
 		pushRows := func(pushed rows) {
@@ -281,22 +267,25 @@ func TestImportOfAGrownTieWithLevelsStoresEachLineOnceOrNothing(t *testing.T) {
 		}
 		pushRows(c.earlier)
 		f.requireImport(target, f.exportAll(source))
-		expected := f.listRows(source)
 		pushRows(c.later)
-		if c.expectedError == "" {
-			expected = f.listRows(source)
-		}
-		// The second import finds the result of the first.
 		for range 2 {
-			_, err := f.importRows(target, f.exportRange(source, `{app="a"}`+c.filter, 0, importedDuration))
-			if (err == nil) != (c.expectedError == "") || err != nil && !strings.Contains(err.Error(), c.expectedError) {
-				t.Errorf("%s: the import has the error %v; expected %q", name, err, c.expectedError)
-			}
-			if actual := f.listRows(target); !slices.Equal(expected, actual) {
-				t.Errorf("%s: the target has %d rows; expected %d in the order of the source", name, len(actual), len(expected))
-			}
+			_, err := writeOnly.importRows(target, f.exportRange(source, `{app="a"}`+c.filter, 0, importedDuration))
+			requireNoError(t, err)
+			requireEqual(t, f.listRows(source), f.listRows(target))
 		}
 	}
+}
+
+func TestImportKeepsTheOrderOfATieFromMorePushesThanFitOneRequest(t *testing.T) {
+	t.Parallel()
+	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
+	random := rand.New(rand.NewPCG(1, 0))
+	var rows []string
+	for index := range 3 * push.MaxTieOriginChanges {
+		rows = append(rows, fmt.Sprintf(`{"timestamp":%q,"labels":{"app":"a"},"line":"%d","identity":"%x-0"}`,
+			baseTime.Format(time.RFC3339Nano), index%7, random.Uint64()))
+	}
+	f.requireImport("target", fmt.Sprintf(`{"export":{"version":3}}`+"\n%s\n"+`{"exportedLines":%d}`, strings.Join(rows, "\n"), len(rows)))
 }
 
 // startWriteOnlyGateway returns a fixture whose queries get 403.
@@ -343,17 +332,20 @@ func TestImportWithoutTheScopeReadStoresNoLineAgain(t *testing.T) {
 	t.Parallel()
 	f := importFixture{t, startCluster(t, localcluster.Config{NodeCount: 3}).Nodes[0].HTTPURL}
 	writeOnly := f.startWriteOnlyGateway()
-	importOwnExport := func(tenant, key string) error {
-		f.pushTie(tenant, key, 1, []string{"line"})
-		_, err := writeOnly.importRows(tenant, f.exportAll(tenant))
-		requireNoError(t, err)
-		if count := strings.Count(f.exportAll(tenant), `"line":"line"`); count != 1 {
-			return fmt.Errorf("the line is stored %d times", count)
-		}
-		return nil
+	for _, offset := range []int64{0, 1} {
+		f.pushTie("source", "", offset, []string{"line"})
+		f.pushTie("source", "key", offset, []string{"line", "line"})
 	}
-	requireNoError(t, importOwnExport("unkeyed", ""))
-	knownbug.Expect(t, "An import without the scope read can repeat or reorder lines", func() error { return importOwnExport("keyed", "key") })
+	expected := f.listRows("source")
+	_, headerless, _ := strings.Cut(f.exportAll("source"), "\n")
+	// The lines return to their tenant, also through another one.
+	for _, step := range [][2]string{{"source", "source"}, {"source", "other"}, {"other", "source"}} {
+		for _, rows := range []string{f.exportAll(step[0]), headerless} {
+			_, err := writeOnly.importRows(step[1], rows)
+			requireNoError(t, err)
+			requireEqual(t, expected, f.listRows(step[1]))
+		}
+	}
 }
 
 func TestExportsBeforeAndAfterMovesHaveOneSource(t *testing.T) {

@@ -54,6 +54,7 @@ var isolationCases = map[string]isolationCase{
 	"/v1/logs":                         {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
 	grpcExportPath:                     {scope: "write", expectedCode: http.StatusUnsupportedMediaType},
 	"/import/push":                     {scope: "write", expectedCode: http.StatusBadRequest, expectedTexts: []string{"streams"}},
+	"GET /import/push":                 {scope: "write", expectedCode: http.StatusOK, expectedTexts: []string{`"tenant":"own"`}},
 	"/ndjson":                          emptyNDJSONCase,
 	"/{$}":                             emptyNDJSONCase,
 	"/_bulk":                           emptyDocumentCase,

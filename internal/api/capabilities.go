@@ -25,7 +25,7 @@ func serveBuildInfo(writer http.ResponseWriter, request *http.Request) error {
 
 // serveDrilldownLimits tells Grafana's Logs Drilldown which of its features work. The names are those of Loki's settings.
 func (s *server) serveDrilldownLimits(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	// An export names its source by the tenant and the cluster's first ID, and selects its format by the cluster version.
+	// An export names its source by the tenant and the cluster's first ID.
 	current := s.Rings.Current()
 	if current == nil {
 		return status.Errorf(status.Unavailable, "this node has not joined a ring yet")
@@ -41,6 +41,22 @@ func (s *server) serveDrilldownLimits(writer http.ResponseWriter, request *http.
 		"tenant":                   tenantID, // For the web page, whose user may know only a token.
 		"version":                  version.GetInfo().Version,
 	})
+}
+
+var importIdentityFeature = version.Feature{Name: "the import of rows with identities", Version: 3}
+
+// serveImportTarget names the tenant as serveDrilldownLimits does, to an import that may lack the scope read. An import
+// sends model.PushedIdentityName only after this response.
+func (s *server) serveImportTarget(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+	current := s.Rings.Current()
+	if current == nil {
+		return status.Errorf(status.Unavailable, "this node has not joined a ring yet")
+	}
+	if err := s.Versions.RequireFeature(importIdentityFeature); err != nil {
+		return err
+	}
+	clusterID := cmp.Or(s.FirstClusterID, current.ClusterID)
+	return writeJSON(writer, request, map[string]string{"tenant": tenantID, "first_cluster_id": clusterID})
 }
 
 func (s *server) serveFormatQuery(writer http.ResponseWriter, request *http.Request, _ string) error {

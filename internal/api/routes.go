@@ -24,6 +24,7 @@ func (s *server) registerRoutes() {
 	s.handlePlainPush("POST "+lokiPrefix+"/push", push.ParseLokiHeaders)
 	s.handlePlainPush("POST /api/prom/push", push.ParseLokiHeaders)
 	s.handlePlainPush("POST /import/push", push.LokiImport.ParseHeaders)
+	s.handleTenant("GET /import/push", tenant.ScopeWrite, s.serveImportTarget)
 	s.handlePlainPush("POST /ndjson", push.ParseJSONLinesHeaders)
 	s.handlePlainPush("POST /{$}", push.ParseJSONLinesHeaders) // The default path of Fluent Bit's HTTP output.
 	s.handlePush("POST "+otlpPath, push.ParseOTLPHeaders, s.serveOTLPPush)

@@ -30,6 +30,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
+	"ringlog/internal/version"
 	"ringlog/internal/write/distributor"
 )
 
@@ -77,6 +78,7 @@ type Config struct {
 	Queries     *control.Registry
 	Audit       *audit.Log
 	Distributor *distributor.Distributor
+	Versions    *version.Gate
 	// FirstClusterID is identity.Identity.FirstID.
 	FirstClusterID string
 	// ConfirmSettings is propagation.Service.ConfirmChanges.

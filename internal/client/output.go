@@ -137,7 +137,7 @@ func (p *Printer) formatLabels(labels model.Labels) string {
 		return text
 	}
 	if p.format == OutputJSON {
-		text = string(appendJSONLabels(nil, labels))
+		text = string(AppendJSONLabels(nil, labels))
 	} else {
 		text = labels.String()
 	}
@@ -164,7 +164,8 @@ func appendJSONString(dst []byte, text string) []byte {
 	return append(jsonescape.AppendEscaped(append(dst, '"'), text, jsonescape.KeepInvalid), '"')
 }
 
-func appendJSONLabels(dst []byte, labels model.Labels) []byte {
+// AppendJSONLabels appends labels as a JSON object, whose strings keep the bytes that are not valid UTF-8.
+func AppendJSONLabels(dst []byte, labels model.Labels) []byte {
 	dst = append(dst, '{')
 	for index, label := range labels {
 		if index > 0 {

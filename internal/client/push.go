@@ -89,11 +89,14 @@ func NewPushRequest(body []byte, idempotencyKey string) Request {
 	}
 }
 
+// ImportPath takes the pushes of an import. A GET names the tenant that they would be stored in.
+const ImportPath = "/import/push"
+
 // NewImportRequest is NewPushRequest for a body that has all entries of each of its streams and timestamps. Equal entries of
 // requests with equal values of idempotencyKey are stored once, whatever else the requests have.
 func NewImportRequest(body []byte, idempotencyKey string) Request {
 	request := NewPushRequest(body, idempotencyKey)
-	request.Path = "/import/push"
+	request.Path = ImportPath
 	request.Header.Set("Content-Encoding", "snappy")
 	return request
 }

@@ -111,7 +111,7 @@ func appendMember(object []byte, name string, labels model.Labels) []byte {
 	if len(object) > len("{") {
 		object = append(object, ',')
 	}
-	return appendJSONLabels(append(appendJSONString(object, name), ':'), labels)
+	return AppendJSONLabels(append(appendJSONString(object, name), ':'), labels)
 }
 
 func (r *Result) decodeResponse(response *fastjson.Value) error {

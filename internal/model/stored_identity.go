@@ -10,6 +10,10 @@ import (
 // push. It is not a valid label name, so no stored or parsed label has it.
 const StoredIdentityName = "#identity"
 
+// PushedIdentityName replaces StoredIdentityName among the metadata of an import push, for an identity to which the
+// tenant's exemptions from expiries still apply, as to that of any new entry.
+const PushedIdentityName = "#pushed_identity"
+
 // StoredMetadataPrefix precedes the stored name of each metadata pair among those parsed labels. A query's other names are ambiguous.
 const StoredMetadataPrefix = "#metadata_"
 

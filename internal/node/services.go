@@ -173,7 +173,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Admission: s.admission, Logger: s.logger, Registry: n.registry,
 		Modules: modules, ConfirmSettings: s.propagation.ConfirmChanges, Committer: s.committer, Queries: s.queries, Audit: s.audit,
-		FirstClusterID: s.cluster.FirstID,
+		FirstClusterID: s.cluster.FirstID, Versions: s.versions,
 	}))
 	return group.Wait()
 }

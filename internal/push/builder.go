@@ -31,7 +31,9 @@ type builder struct {
 	// defaultTimestamp is that of the entries without one. reset keeps it.
 	defaultTimestamp int64
 	isImport, hasKey bool
-	// storedIdentityText is the value of model.StoredIdentityName for the next entry, or nil.
+	// hasNamedIdentities is set if the entries of an import name their identities.
+	hasNamedIdentities bool
+	// storedIdentityText is the identity that the next entry names, or nil.
 	storedIdentityText []byte
 	// hasEntryIDs is set if the metadata of every entry has an ID that the client chose.
 	hasEntryIDs bool

@@ -25,7 +25,8 @@ type Batch struct {
 	// UntimedHash is the content hash of a push with an idempotency key and valid entries without a timestamp, or else 0. Its attempts
 	// store the same entries only if they have the same firstArrival in DecodeAttempt.
 	UntimedHash uint64
-	// HasStoredIdentities is set for a LokiImport whose entries each name their model.StoredIdentity, which must not change.
+	// HasStoredIdentities is set for a LokiImport whose entries have model.StoredIdentityName, so no exemption may
+	// change their origins.
 	HasStoredIdentities bool
 }
 

@@ -27,7 +27,7 @@ type runBuffers struct {
 func (b *builder) buildRuns(request *Request, contentHash uint64) []model.Run {
 	b.sortRuns()
 	switch {
-	case b.batch.HasStoredIdentities, b.hasEntryIDs:
+	case b.hasEntryIDs:
 	case b.isImport:
 		b.assignImportOrigins(request.KeyHash)
 	case request.Mapping != nil && request.Mapping.SeparatesDocuments && request.KeyHash == 0:
@@ -175,8 +175,8 @@ func (b *builder) numberEqualTimestamps(entries []model.Entry) {
 		for ; count < len(entries) && entries[count].Timestamp == entries[0].Timestamp; count++ {
 			entries[count].Position = uint32(count)
 		}
-		if count > 1 && b.batch.HasStoredIdentities {
-			b.checkStoredIdentities(entries[:count])
+		if count > 1 && b.hasNamedIdentities {
+			b.checkNamedIdentities(entries[:count])
 		} else if count > 1 {
 			b.numberOccurrences(entries[:count])
 		}

@@ -11,23 +11,24 @@ import (
 // importLevelShift is the position of the level in the Occurrence of an imported entry. MaxEntries fits the lower bits.
 const importLevelShift = 24
 
-// maxTieOriginChanges bounds the microseconds by which the Arrival of an imported entry follows that of its push. It is far below the
+// MaxTieOriginChanges bounds the microseconds by which the Arrival of an imported entry follows that of its push. It is far below the
 // duration of a push and the tolerance of the clocks.
-const maxTieOriginChanges = 256
+const MaxTieOriginChanges = 256
 
 // takeImportIdentity returns the stored identity that the next entry names, or else the result of getImportLevelOrigin.
 func (b *builder) takeImportIdentity(metadata *metadataSummary, line []byte) model.StoredIdentity {
 	text := b.storedIdentityText
 	b.storedIdentityText = nil
 	if len(b.entries) == 0 {
-		b.batch.HasStoredIdentities = text != nil
+		b.hasNamedIdentities = text != nil
 	}
-	if text == nil && !b.batch.HasStoredIdentities {
+	if text == nil && !b.hasNamedIdentities {
 		return model.StoredIdentity{Origin: b.getImportLevelOrigin(metadata, line)}
 	}
 	identity, isValid := model.ParseStoredIdentity(viewString(text))
-	if !isValid || !b.batch.HasStoredIdentities {
-		b.fail(status.Errorf(status.InvalidArgument, "%s is %.40q; all entries of the push or none need a value that a query has returned", model.StoredIdentityName, text))
+	if !isValid || !b.hasNamedIdentities {
+		b.fail(status.Errorf(status.InvalidArgument,
+			"an entry has the identity %.40q; all entries of the push or none need one that a query has returned", text))
 	}
 	return identity
 }
@@ -44,7 +45,9 @@ func (b *builder) getImportLevelOrigin(metadata *metadataSummary, line []byte) u
 	return origin
 }
 
-// assignImportOrigins replaces assignOrigins for LokiImport. Its client sends all entries of a stream and timestamp in one push. The
+// assignImportOrigins replaces assignOrigins for LokiImport. It keeps the identities that entries name.
+//
+// Otherwise the client sends all entries of a stream and timestamp in one push. The
 // occurrence distinguishes the equal ones that have one result of getImportLevelOrigin, so no identity depends on the other levels.
 //
 // Without a key, that result stays the origin, as in an agent's push with a fine clock, whether or not a filter has left the entry alone
@@ -58,9 +61,13 @@ func (b *builder) assignImportOrigins(keyHash uint64) {
 					changeCount++
 				}
 			}
-			if tie := run.Entries[start:end]; keyHash == 0 && changeCount <= maxTieOriginChanges {
+			switch tie := run.Entries[start:end]; {
+			case (keyHash == 0 || b.hasNamedIdentities) && changeCount <= MaxTieOriginChanges:
 				orderByArrival(tie)
-			} else {
+			case b.hasNamedIdentities:
+				b.fail(status.Errorf(status.InvalidArgument, "the origin changes %d times among the entries of a stream at "+
+					"timestamp %d; the limit is %d", changeCount, tie[0].Timestamp, MaxTieOriginChanges))
+			default:
 				moveLevelsToOccurrences(tie, keyHash)
 			}
 		}
@@ -85,27 +92,25 @@ func moveLevelsToOccurrences(tie []model.Entry, origin uint64) {
 	}
 }
 
-// checkStoredIdentities fails the push unless tie, which has one stream and timestamp, is in the order of model.CompareEntries and
-// has no identity twice.
-func (b *builder) checkStoredIdentities(tie []model.Entry) {
+// checkNamedIdentities fails the push unless tie, which has one stream and timestamp, has no identity twice.
+func (b *builder) checkNamedIdentities(tie []model.Entry) {
 	b.indexes = b.indexes[:0]
 	for index := range tie {
 		b.indexes = append(b.indexes, int32(index))
 	}
 	compare := func(x, y int32) int {
-		return cmp.Or(cmp.Compare(tie[x].Occurrence, tie[y].Occurrence), compareContent(&tie[x], &tie[y]))
+		return cmp.Or(cmp.Compare(tie[x].Occurrence, tie[y].Occurrence), compareImportedContent(&tie[x], &tie[y]))
 	}
 	slices.SortFunc(b.indexes, compare)
 	for index := 1; index < len(tie); index++ {
-		if tie[index].Origin != tie[0].Origin || compare(b.indexes[index-1], b.indexes[index]) == 0 {
-			b.fail(status.Errorf(status.InvalidArgument, "the entries of a stream at timestamp %d need one origin in %s, and distinct occurrences if they are equal",
-				tie[0].Timestamp, model.StoredIdentityName))
+		if compare(b.indexes[index-1], b.indexes[index]) == 0 {
+			b.fail(status.Errorf(status.InvalidArgument, "two equal entries at timestamp %d have one identity", tie[0].Timestamp))
 			return
 		}
 	}
 }
 
-// compareImportedContent is compareContent, but includes the results of getImportLevelOrigin.
+// compareImportedContent is compareContent, but includes the origins.
 func compareImportedContent(x, y *model.Entry) int {
 	return cmp.Or(compareContent(x, y), cmp.Compare(x.Origin, y.Origin))
 }

@@ -1,11 +1,9 @@
 package push
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
@@ -33,36 +31,8 @@ func TestIdentityOfAnImportedEntryIsIndependentOfTheFilterOfItsExport(t *testing
 	checkEqual(t, mustDecode(t, newImportRequest(selected))[0], mustDecode(t, newImportRequest(selected, omitted))[0])
 }
 
-func TestIdentityOfAnEntryInALargeImportedTieIsIndependentOfTheFilter(t *testing.T) {
-	selected := inputEntry{testTime + 1, "declined", pairs{model.DetectedLevelLabel: "error"}}
-	tie := slices.Repeat([]inputEntry{selected, {testTime + 1, "details", nil}}, maxTieOriginChanges)
-	alone, tied := mustDecode(t, newImportRequest(selected))[0], mustDecode(t, newImportRequest(tie...))[0]
-	knownbug.Expect(t, "Concurrent imports with different filters can repeat a large tie", func() error {
-		if alone.Origin != tied.Origin || alone.Occurrence != tied.Occurrence {
-			return fmt.Errorf("the entry is %+v alone, and %+v in a tie", alone, tied)
-		}
-		return nil
-	})
-}
-
-func TestImportedEntriesWithTheDetectedAndTheImpliedLevelHaveDifferentIdentities(t *testing.T) {
-	decodeWithLevel := func(level string) model.Entry {
-		entry := inputEntry{testTime + 1, "10:00:00 uvicorn.error INFO connection opened", pairs{model.DetectedLevelLabel: level}}
-		batch, err := decodeBatch(new(Decoder), newImportRequest(entry))
-		checkEqual(t, nil, err)
-		return batch.Runs[0].Entries[0]
-	}
-	detected, implied := decodeWithLevel("info"), decodeWithLevel("error")
-	knownbug.Expect(t, "An import without the scope read can lose a line that differs only in its level", func() error {
-		if detected.HasSameIdentity(&implied) {
-			return fmt.Errorf("%+v is a resend of %+v", implied, detected)
-		}
-		return nil
-	})
-}
-
 func TestImportedTieKeepsItsOrderAndEqualEntriesWithAnyLevelsAndExemption(t *testing.T) {
-	for _, entryCount := range []int{2, 5, maxTieOriginChanges + 1, maxTieOriginChanges + 2, 4 * maxTieOriginChanges} {
+	for _, entryCount := range []int{2, 5, MaxTieOriginChanges + 1, MaxTieOriginChanges + 2, 4 * MaxTieOriginChanges} {
 		var entries []inputEntry
 		for index := range entryCount {
 			entries = append(entries, inputEntry{testTime + 1, "line", pairs{model.DetectedLevelLabel: []string{"error", "", "info"}[index%3]}})
@@ -77,7 +47,7 @@ func TestImportedTieKeepsItsOrderAndEqualEntriesWithAnyLevelsAndExemption(t *tes
 			for index := range tie {
 				entry := &tie[index]
 				entry.ExemptFromExpiry(arrivalEnd)
-				if index > 0 && model.CompareEntries(&tie[index-1], entry) >= 0 || entry.Arrival > request.Arrival+maxTieOriginChanges ||
+				if index > 0 && model.CompareEntries(&tie[index-1], entry) >= 0 || entry.Arrival > request.Arrival+MaxTieOriginChanges ||
 					slices.ContainsFunc(tie[:index], func(earlier model.Entry) bool { return earlier.HasSameIdentity(entry) }) {
 					t.Fatalf("entry %d of %d is unordered, too late or a copy: %+v", index, entryCount, entry)
 				}
@@ -103,12 +73,16 @@ func TestImportKeepsValidStoredIdentitiesAndRefusesOthers(t *testing.T) {
 		return newImportRequest(entries...)
 	}
 	var actual []model.StoredIdentity
-	for _, entry := range mustDecode(t, newRequest("ab-4000001", "ab-0")) {
+	for _, entry := range mustDecode(t, newRequest("ab-4000001", "ab-0", "aa-0")) {
 		checkEqual(t, 0, len(entry.Metadata))
 		actual = append(actual, model.StoredIdentity{Origin: entry.Origin, Occurrence: entry.Occurrence})
 	}
-	checkEqual(t, []model.StoredIdentity{{Origin: 0xab, Occurrence: 0x4000001}, {Origin: 0xab}}, actual)
-	for _, identities := range [][]string{{"ab"}, {"ab-100000000"}, {"ab-0", ""}, {"", "ab-0"}, {"ab-0", "ab-1", "ab-0"}, {"ab-0", "aa-1"}} {
+	checkEqual(t, []model.StoredIdentity{{Origin: 0xab, Occurrence: 0x4000001}, {Origin: 0xab}, {Origin: 0xaa}}, actual)
+	var alternating []string
+	for index := range MaxTieOriginChanges + 2 {
+		alternating = append(alternating, model.StoredIdentity{Origin: uint64(index)}.String())
+	}
+	for _, identities := range [][]string{{"ab"}, {"ab-100000000"}, {"ab-0", ""}, {"", "ab-0"}, {"ab-0", "ab-1", "ab-0"}, alternating} {
 		if _, _, err := decodeEntries(newRequest(identities...)); err == nil || status.GetCode(err) != status.InvalidArgument {
 			t.Errorf("the identities %q give the error %v; expected status 400", identities, err)
 		}

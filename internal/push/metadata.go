@@ -55,8 +55,9 @@ type metadataSummary struct {
 func (b *builder) addMetadata(key, value []byte, rank pairRank) {
 	switch {
 	case len(value) == 0:
-	case b.isImport && string(key) == model.StoredIdentityName:
+	case b.isImport && (string(key) == model.StoredIdentityName || string(key) == model.PushedIdentityName):
 		b.storedIdentityText = value
+		b.batch.HasStoredIdentities = string(key) == model.StoredIdentityName
 	case !b.canAddPair(viewString(key), rank):
 		b.truncated |= truncatedMetadata
 	case len(key) > maxLayoutKeyBytes:

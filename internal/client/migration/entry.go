@@ -25,16 +25,16 @@ type importedEntry struct {
 	timestamp int64
 	line      []byte
 	metadata  model.Labels
-	// hash is the result of hashEntry, and pairsHash that of hashPairs.
-	hash, pairsHash uint64
+	// hash is the result of hashEntry.
+	hash uint64
 	// level is the result of findLevel.
 	level model.Level
 	// sectionIndex is that of importRun.
 	sectionIndex int
 	// partIndex is set by divideTies.
 	partIndex int
-	// storedIdentity is that of the tenant's copy of the entry, or nil.
-	storedIdentity *model.StoredIdentity
+	// identity is nil if the row has none. The server then derives one from the content.
+	identity *model.StoredIdentity
 }
 
 // newImportedEntry copies parsed. previousStream may be nil.
@@ -52,18 +52,11 @@ func newImportedEntry(parsed row, previousStream *importedStream, sectionIndex i
 	}
 	return importedEntry{
 		stream: stream, timestamp: parsed.timestamp, line: bytes.Clone(parsed.line), metadata: metadata,
-		hash: hashEntry(string(parsed.line), metadata), pairsHash: hashPairs(parsed.metadata), level: findLevel(metadata), sectionIndex: sectionIndex,
+		hash: hashEntry(string(parsed.line), metadata), level: findLevel(metadata), sectionIndex: sectionIndex,
 	}
 }
 
-// setStoredCopy makes the push of e a resend of found.
-func (e *importedEntry) setStoredCopy(found *storedCopy) {
-	e.storedIdentity, e.metadata = &found.identity, found.pushedMetadata
-}
-
-func (e importedEntry) getContentKey() contentKey { return contentKey{e.hash, e.pairsHash, e.level} }
-
-func (e importedEntry) hasFineTimestamp() bool { return e.timestamp%int64(time.Millisecond) != 0 }
+func isFineTimestamp(timestamp int64) bool { return timestamp%int64(time.Millisecond) != 0 }
 
 func (e importedEntry) getTieKey() tieKey { return tieKey{e.stream.hash, e.timestamp} }
 
@@ -104,9 +97,6 @@ func hashLabels(labels model.Labels, omittedName string) (hash uint64) {
 	}
 	return hash
 }
-
-// hashPairs covers the names and values of metadata as a query returns it, without the level.
-func hashPairs(metadata model.Labels) uint64 { return hashLabels(metadata, model.DetectedLevelLabel) }
 
 // hashEntry omits what the server may add or change: the level, and the names of the metadata.
 func hashEntry(line string, metadata model.Labels) uint64 {

@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ func (e Export) buildHeader(ctx context.Context) (header, error) {
 	// Source may be a token, so the hash is too short to test guesses of it.
 	source := fmt.Sprintf("%.3x", sha256.Sum256([]byte(e.Source)))
 	built := header{
-		Version: formatVersion, selection: selection{source, expression, e.Range},
+		Version: importIdentityVersion, selection: selection{source, expression, e.Range},
 		Start: time.Unix(0, e.Query.Start).UTC(), End: time.Unix(0, e.Query.End).UTC(),
 	}
 	err = built.describeSource(ctx, e.Server)
@@ -68,6 +69,7 @@ type exportWriter struct {
 	// verified ends with the last range whose count was right.
 	verified          checkpoint
 	isSkippingTooSlow bool
+	parser            rowParser
 }
 
 func (w *exportWriter) Write(data []byte) (int, error) {
@@ -128,15 +130,7 @@ func (w *exportWriter) writeRange(ctx context.Context, start, end int64) error {
 	if err != nil {
 		return err
 	}
-	printer := client.NewLosslessPrinter(w)
-	err = w.Server.WithStoredBytes().VisitEntries(ctx, w.header.Query, start, end, func(entries []client.Entry) error {
-		if len(entries) == 0 {
-			return nil
-		}
-		w.lineCount += int64(len(entries))
-		w.ReportProgress(Progress{w.lineCount, entries[len(entries)-1].Timestamp})
-		return printer.PrintResult(client.Result{Entries: entries})
-	})
+	err = w.writeEntries(ctx, start, end)
 	writtenCount := w.lineCount - w.verified.lineCount
 	if middle, isSplit := client.SplitRange(start, end, err); isSplit && writtenCount == 0 {
 		if err := w.writeRange(ctx, start, middle); err != nil {
@@ -160,6 +154,32 @@ func (w *exportWriter) writeRange(ctx context.Context, start, end int64) error {
 	}
 	w.verified = checkpoint{end, w.byteCount, w.lineCount}
 	return nil
+}
+
+func (w *exportWriter) writeEntries(ctx context.Context, start, end int64) error {
+	server, printer := w.Server.WithStoredBytes(), client.NewLosslessPrinter(w)
+	hasIdentities := w.header.Version >= rowIdentityVersion
+	var source tenantHash
+	if hasIdentities {
+		decoded, err := hex.DecodeString(w.header.TenantHash)
+		if err != nil || len(decoded) != len(source) {
+			return fmt.Errorf("the header has the invalid tenantHash %.40q", w.header.TenantHash)
+		}
+		server, source = server.WithStoredIdentities(), tenantHash(decoded)
+	}
+	return server.VisitEntries(ctx, w.header.Query, start, end, func(entries []client.Entry) error {
+		if len(entries) == 0 {
+			return nil
+		}
+		for index := 0; hasIdentities && index < len(entries); index++ {
+			if err := w.parser.addIdentity(&entries[index], source); err != nil {
+				return err
+			}
+		}
+		w.lineCount += int64(len(entries))
+		w.ReportProgress(Progress{w.lineCount, entries[len(entries)-1].Timestamp})
+		return printer.PrintResult(client.Result{Entries: entries})
+	})
 }
 
 // countEntries returns 0 without verification.

@@ -1,7 +1,8 @@
 // Package migration exports the entries of any server with the Loki API to a file, and imports such a file into Ringlog.
 //
 // A file is JSON Lines: a header, one row of client.OutputJSON for each entry, oldest first, and a trailer with their number. Its
-// strings hold bytes that are not valid UTF-8 unchanged.
+// strings hold bytes that are not valid UTF-8 unchanged. A row from Ringlog also has the identity of its entry, so an
+// import never depends on what the target has stored. The rows of a stream and timestamp are in their stored order.
 package migration
 
 import (
@@ -16,11 +17,19 @@ import (
 )
 
 const (
-	formatVersion = 2
-	// importIdentityVersion is the first version that pushEncoder.encodeImportPushes stores. Its rows are those of version 1.
-	importIdentityVersion       = 2
-	headerMember, trailerMember = "export", "exportedLines"
-	metadataMember              = "structuredMetadata"
+	// importIdentityVersion is the first version that pushEncoder.encodeImportPushes stores. Its rows are those of
+	// version 1. Servers other than Ringlog give this version.
+	importIdentityVersion = 2
+	// rowIdentityVersion adds identityMember and storedMetadataMember.
+	rowIdentityVersion = 3
+	formatVersion      = rowIdentityVersion
+
+	headerMember, trailerMember  = "export", "exportedLines"
+	metadataMember, parsedMember = "structuredMetadata", "parsed"
+	// identityMember is a result of tenantHash.convertIdentity.
+	identityMember = "identity"
+	// storedMetadataMember is present if a query has renamed a pair of the metadata.
+	storedMetadataMember = "storedMetadata"
 )
 
 // Progress is the state of an export or an import.
@@ -41,7 +50,7 @@ type selection struct {
 type header struct {
 	Version int `json:"version"`
 	selection
-	// TenantHash identifies a Ringlog cluster and its tenant, whatever the URL and the token. It is empty for other servers.
+	// TenantHash is a hexadecimal tenantHash. It is empty for other servers than Ringlog.
 	TenantHash string    `json:"tenantHash,omitempty"`
 	Start      time.Time `json:"start"`
 	End        time.Time `json:"end"`
@@ -55,14 +64,18 @@ type row struct {
 	timestamp        int64
 	labels, metadata model.Labels
 	line             []byte
+	// identity may be nil.
+	identity          *model.StoredIdentity
+	storedMetadata    model.Labels
+	hasStoredMetadata bool
 }
 
 var errNotAnEntry = errors.New(`expected "timestamp", "labels" and "line", as 'ringlog export' writes them; 'ringlog push' stores other files`)
 
 // rowParser parses rows, each of which is valid until the next call.
 type rowParser struct {
-	parser                   fastjson.Parser
-	labels, metadata, parsed model.Labels
+	parser                                   fastjson.Parser
+	labels, metadata, storedMetadata, parsed model.Labels
 }
 
 func (p *rowParser) parseRow(text []byte) (row, error) {
@@ -76,7 +89,7 @@ func (p *rowParser) parseRow(text []byte) (row, error) {
 	}
 	var timestamp time.Time
 	if timestamp.UnmarshalText(value.GetStringBytes("timestamp")) != nil || !parseLabels(&p.labels, value.Get("labels")) || len(p.labels) == 0 ||
-		!parseLabels(&p.metadata, value.Get(metadataMember)) {
+		!parseLabels(&p.metadata, value.Get(metadataMember)) || !parseLabels(&p.storedMetadata, value.Get(storedMetadataMember)) {
 		return row{}, errNotAnEntry
 	}
 	if timestamp.Unix() < 0 || !time.Unix(0, timestamp.UnixNano()).Equal(timestamp) {
@@ -87,7 +100,18 @@ func (p *rowParser) parseRow(text []byte) (row, error) {
 			return row{}, fmt.Errorf("the label name %.100q does not match %s", label.Name, model.LabelNamePattern)
 		}
 	}
-	return row{timestamp: timestamp.UnixNano(), labels: p.labels, metadata: p.metadata, line: line.GetStringBytes()}, nil
+	parsed := row{
+		timestamp: timestamp.UnixNano(), labels: p.labels, metadata: p.metadata, line: line.GetStringBytes(),
+		storedMetadata: p.storedMetadata, hasStoredMetadata: value.Exists(storedMetadataMember),
+	}
+	if value.Exists(identityMember) {
+		identity, isValid := model.ParseStoredIdentity(string(value.GetStringBytes(identityMember)))
+		if !isValid {
+			return row{}, fmt.Errorf("the member %q is not as 'ringlog export' writes it", identityMember)
+		}
+		parsed.identity = &identity
+	}
+	return parsed, nil
 }
 
 // parseFields reads client.Entry.Fields.
@@ -96,7 +120,7 @@ func (p *rowParser) parseFields(fields []byte) (metadata, parsed model.Labels, e
 		return nil, nil, nil
 	}
 	value, err := p.parser.ParseBytes(fields)
-	if err != nil || !parseLabels(&p.metadata, value.Get(metadataMember)) || !parseLabels(&p.parsed, value.Get("parsed")) {
+	if err != nil || !parseLabels(&p.metadata, value.Get(metadataMember)) || !parseLabels(&p.parsed, value.Get(parsedMember)) {
 		return nil, nil, fmt.Errorf("invalid structured metadata in %.100q", fields)
 	}
 	return p.metadata, p.parsed, nil

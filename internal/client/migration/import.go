@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"regexp"
 	"strconv"
 
@@ -21,7 +22,7 @@ type Import struct {
 	Server *client.Client
 	// FirstRowNumber omits the pushes of the batches that end before that row.
 	FirstRowNumber int
-	// SkipsVerification omits the comparison with the stored lines, and pushes rows that would fail it.
+	// SkipsVerification omits the comparison with the stored lines.
 	SkipsVerification bool
 	ReportProgress    func(Progress)
 }
@@ -37,14 +38,11 @@ type ImportResult struct {
 
 // PushRows stores the rows of exports or of client.OutputJSON, which may be compressed.
 //
-// An entry's identity is that of its stored copy, or else depends only on the rows, so a repeated import stores nothing twice. Entries that the server
+// An entry's identity depends only on the rows, so a repeated import stores nothing twice. Entries that the server
 // rejects, or that fail the verification, do not stop it, and give an error at the end.
 func (i Import) PushRows(ctx context.Context, input io.Reader) (ImportResult, error) {
-	server := i.Server.WithStoredBytes()
-	r := importRun{
-		Import: i, verifier: verifier{reader: rangeReader{server: server}, isStopped: i.SkipsVerification},
-		finder: copyFinder{reader: rangeReader{server: server.WithStoredIdentities()}, acceptsDifferences: i.SkipsVerification},
-	}
+	reader := rangeReader{server: i.Server.WithStoredBytes()}
+	r := importRun{Import: i, verifier: verifier{reader: reader, isStopped: i.SkipsVerification}}
 	err := r.pushInput(ctx, input)
 	if r.rejectedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the server rejected %d of %d lines; first cause: %s", r.rejectedCount, r.pushedCount, r.firstCause))
@@ -57,9 +55,10 @@ func (i Import) PushRows(ctx context.Context, input io.Reader) (ImportResult, er
 type importRun struct {
 	Import
 	parser   rowParser
-	finder   copyFinder
 	verifier verifier
 	encoder  pushEncoder
+	// target is nil until a row has an identity.
+	target *tenantHash
 
 	// batch holds the rows from firstNumber to lastNumber, which have batchBytes.
 	batch                   []importedEntry
@@ -153,6 +152,12 @@ func (r *importRun) addEntry(ctx context.Context, parsed row, rowNumber, rowByte
 		previous = r.batch[len(r.batch)-1]
 	}
 	entry := newImportedEntry(parsed, previous.stream, r.sectionIndex)
+	if parsed.identity != nil {
+		if err := r.identifyTarget(ctx); err != nil {
+			return err
+		}
+		entry.setIdentity(parsed, *r.target)
+	}
 	isBatchFull := r.batchBytes+rowBytes > maxPushBytes
 	if r.hasImportIdentities() {
 		if entry.timestamp < previous.timestamp {
@@ -176,26 +181,53 @@ func (r *importRun) addEntry(ctx context.Context, parsed row, rowNumber, rowByte
 	return nil
 }
 
+// identifyTarget sets r.target.
+func (r *importRun) identifyTarget(ctx context.Context) error {
+	if r.target != nil {
+		return nil
+	}
+	hash, isRinglog, err := fetchTenantHash(ctx, r.Server, client.ImportPath)
+	if code := status.GetCode(err); !isRinglog && (err == nil || code == status.NotFound || code == http.StatusMethodNotAllowed) {
+		return fmt.Errorf("GET %s names no tenant; %s", client.ImportPath, unknownPathAdvice)
+	} else if err != nil {
+		return fmt.Errorf("ask the server for its tenant: %w", err)
+	}
+	r.target = &hash
+	return nil
+}
+
+const unknownPathAdvice = "a node has an earlier release than this command, or a proxy does not pass that path: " +
+	"upgrade all nodes, or add the path to the proxy"
+
+// encodeBatch returns no request for a batch that ends before FirstRowNumber.
+func (r *importRun) encodeBatch() (requests []client.Request) {
+	var identified, others []importedEntry
+	for _, entry := range r.batch {
+		if entry.identity != nil {
+			identified = append(identified, entry)
+		} else {
+			others = append(others, entry)
+		}
+	}
+	isSkipped := r.lastNumber < r.FirstRowNumber
+	// The keys of encodeLokiPush depend on the skipped batches too.
+	if len(others) > 0 && !r.hasImportIdentities() {
+		requests = append(requests, r.encoder.encodeLokiPush(others))
+	} else if len(others) > 0 && !isSkipped {
+		requests = r.encoder.encodeImportPushes(others, cmp.Or(r.export.TenantHash, r.export.Source))
+	}
+	if isSkipped {
+		return nil
+	}
+	return append(requests, r.encoder.encodeIdentifiedPushes(identified)...)
+}
+
 // pushBatch stores and verifies r.batch. next is the entry that follows it, or nil.
 func (r *importRun) pushBatch(ctx context.Context, next *importedEntry) error {
 	if len(r.batch) == 0 {
 		return nil
 	}
-	var requests []client.Request
-	isSkipped := r.lastNumber < r.FirstRowNumber
-	if !r.hasImportIdentities() {
-		// The encoder needs the skipped batches too.
-		if request := r.encoder.encodeLokiPush(r.batch); !isSkipped {
-			requests = append(requests, request)
-		}
-	} else if !isSkipped {
-		entries, source := divideTies(r.batch), cmp.Or(r.export.TenantHash, r.export.Source)
-		if err := r.finder.assignStoredIdentities(ctx, entries, source); err != nil {
-			return fmt.Errorf("no row from %d on was pushed: %w", r.firstNumber, err)
-		}
-		requests = r.encoder.encodeImportPushes(entries, source)
-	}
-	for _, request := range requests {
+	for _, request := range r.encodeBatch() {
 		if err := r.sendPush(ctx, request); err != nil {
 			return fmt.Errorf("push rows %d to %d: %w; repeat the command, or continue with --from-row %d", r.firstNumber, r.lastNumber, err, r.firstNumber)
 		}
@@ -215,8 +247,7 @@ func (r *importRun) sendPush(ctx context.Context, request client.Request) error 
 	if err == nil {
 		return nil
 	} else if status.GetCode(err) == status.NotFound {
-		return fmt.Errorf("POST %s: %w; a node has an earlier release than this command, or a proxy does not pass that path: "+
-			"upgrade all nodes, or add the path to the proxy", request.Path, err)
+		return fmt.Errorf("POST %s: %w; %s", request.Path, err, unknownPathAdvice)
 	}
 	match := rejectionPattern.FindStringSubmatch(err.Error())
 	if match == nil {

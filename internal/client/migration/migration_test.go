@@ -182,7 +182,7 @@ func TestImportReportsInvalidInputAndMissingLines(t *testing.T) {
 		{exampleHeader + exampleRow, "incomplete", 0},
 		{exampleHeader + exampleRow[:30], "incomplete", 0},
 		{exampleHeader + exampleRow + `{"exportedLines":2}`, "had 2 lines, but now has 1", 0},
-		{`{"export":{"version":3}}`, "version 3", 0},
+		{`{"export":{"version":4}}`, "version 4", 0},
 		{exampleRow + "plain text", "row 2: invalid JSON", 0},
 		{strings.Replace(exampleRow, "2027", "2300", 1), "outside the range", 0},
 		{strings.Replace(exampleRow, `"a"`, `"a=\"1\", b"`, 1), "label name", 0},

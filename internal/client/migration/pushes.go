@@ -1,11 +1,13 @@
 package migration
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"ringlog/internal/client"
 	"ringlog/internal/model"
+	"ringlog/internal/push"
 )
 
 // maxPushBytes bounds a push, which stays below the 1 MiB that nginx accepts by default. It and entryOverheadBytes are part of the
@@ -49,26 +51,25 @@ func (p *pushEncoder) encodeLokiPush(batch []importedEntry) client.Request {
 	return client.NewPushRequest(p.encodeBody(batch), idempotencyKey)
 }
 
-// divideTies returns a copy of batch in which the entries of each stream are adjacent. It divides the entries of each stream and
-// timestamp into parts that fit a push. batch is sorted, and has all rows of its timestamps.
+// divideTies returns a copy of batch in which the entries of each stream are adjacent and sorted. It divides the entries
+// of each stream and timestamp into the longest parts that fit a push.
 func divideTies(batch []importedEntry) []importedEntry {
 	entries := slices.Concat(groupByStream(batch)...)
 	for tie := range splitEntries(entries, hasSameTie) {
-		assignPartIndexes(tie, func(_, _ *importedEntry) bool { return true })
+		partIndex, byteCount, originChangeCount := 0, 0, 0
+		for index := range tie {
+			entry := &tie[index]
+			if index > 0 && entry.identity != nil && entry.identity.Origin != tie[index-1].identity.Origin {
+				originChangeCount++
+			}
+			entryBytes := entry.measureBytes()
+			if index > 0 && (byteCount+entryBytes > maxPushBytes || originChangeCount > push.MaxTieOriginChanges) {
+				partIndex, byteCount, originChangeCount = partIndex+1, 0, 0
+			}
+			entry.partIndex, byteCount = partIndex, byteCount+entryBytes
+		}
 	}
 	return entries
-}
-
-// assignPartIndexes divides tie into the longest parts that fit a push, and whose entries can share one with their first.
-func assignPartIndexes(tie []importedEntry, canSharePush func(first, other *importedEntry) bool) {
-	partIndex, start, byteCount := 0, 0, 0
-	for index := range tie {
-		entryBytes := tie[index].measureBytes()
-		if index > start && (byteCount+entryBytes > maxPushBytes || !canSharePush(&tie[start], &tie[index])) {
-			partIndex, start, byteCount = partIndex+1, index, 0
-		}
-		tie[index].partIndex, byteCount = partIndex, byteCount+entryBytes
-	}
 }
 
 func (e *importedEntry) measureBytes() int {
@@ -83,32 +84,26 @@ func formatPartKey(source string, partIndex int) string {
 	return fmt.Sprintf("import-%s-%d", source, partIndex)
 }
 
-// getPartKey returns the idempotency key for e, if it has no stored copy. An entry with a fine timestamp has none, like those that an
+// getPartKey returns the idempotency key for e, if it has no identity. An entry with a fine timestamp has none, like those that an
 // agent has sent. The others have that of source, since equal lines of two sources are two events. Each later part has its own.
 func (e *importedEntry) getPartKey(source string) string {
-	if e.hasFineTimestamp() && e.partIndex == 0 {
+	if isFineTimestamp(e.timestamp) && e.partIndex == 0 {
 		return ""
 	}
 	return formatPartKey(source, e.partIndex)
 }
 
-// encodeImportPushes is for a result of divideTies. source is from the export's header.
+// encodeImportPushes is for a sorted batch that has all rows of its timestamps. source is from the export's header.
 //
-// The identity of an entry without a stored copy is its content, its key, and its occurrence among the equal entries of its part,
-// which therefore share a push. So it does not depend on other streams and timestamps. The other entries precede those, in
-// pushes of their own. The entries of a tie need one origin in each push, since origins order them.
-func (p *pushEncoder) encodeImportPushes(entries []importedEntry, source string) []client.Request {
-	resent := slices.DeleteFunc(slices.Clone(entries), func(entry importedEntry) bool { return entry.storedIdentity == nil })
-	added := slices.DeleteFunc(slices.Clone(entries), func(entry importedEntry) bool { return entry.storedIdentity != nil })
-	for tie := range splitEntries(resent, hasSameTie) {
-		assignPartIndexes(tie, func(first, other *importedEntry) bool {
-			return first.storedIdentity.Origin == other.storedIdentity.Origin
-		})
-	}
-	return slices.Concat(
-		p.encodeParts(resent, func(*importedEntry) string { return "" }),
-		p.encodeParts(added, func(entry *importedEntry) string { return entry.getPartKey(source) }),
-	)
+// The server derives the identity of an entry from its content, its key, and its occurrence among the equal entries of
+// its part, which therefore share a push. So the identity does not depend on other streams and timestamps.
+func (p *pushEncoder) encodeImportPushes(batch []importedEntry, source string) []client.Request {
+	return p.encodeParts(divideTies(batch), func(entry *importedEntry) string { return entry.getPartKey(source) })
+}
+
+// encodeIdentifiedPushes is for entries with an identity, which may be in any batch.
+func (p *pushEncoder) encodeIdentifiedPushes(batch []importedEntry) []client.Request {
+	return p.encodeParts(divideTies(batch), func(*importedEntry) string { return "" })
 }
 
 // importPush is the content of a request under construction.
@@ -153,7 +148,7 @@ func (p *pushEncoder) encodeParts(entries []importedEntry, getKey func(*imported
 	return requests
 }
 
-// groupByStream keeps the order of the entries of each stream.
+// groupByStream sorts the entries of each stream, and keeps the order of equal timestamps.
 func groupByStream(entries []importedEntry) (runs [][]importedEntry) {
 	indexes := map[uint64]int{}
 	for _, entry := range entries {
@@ -162,6 +157,9 @@ func groupByStream(entries []importedEntry) (runs [][]importedEntry) {
 			index, indexes[entry.stream.hash], runs = len(runs), len(runs), append(runs, nil)
 		}
 		runs[index] = append(runs[index], entry)
+	}
+	for _, run := range runs {
+		slices.SortStableFunc(run, func(x, y importedEntry) int { return cmp.Compare(x.timestamp, y.timestamp) })
 	}
 	return runs
 }
