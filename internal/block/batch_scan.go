@@ -132,10 +132,7 @@ func (s *Scanner) ScanBlocks(refs []Ref, fetch FetchFunc, visit func(*Rows) erro
 func (s *Scanner) scanLocalBlock(source *batchSource, index int, visit func(*Rows) error) error {
 	block := s.newRows(source, index)
 	s.prefilter.matches = s.prefilter.matches[:0]
-	result, err := s.prefilterBlock(block)
-	if result.isExcluded {
-		err = s.offerSketch(source.blocks[index].Object, block)
-	}
+	result, err := s.prefilterBatchBlock(source, block)
 	if err != nil || result.isExcluded {
 		block.release()
 		return err
@@ -153,4 +150,13 @@ type framePrediction struct {
 func (p *framePrediction) addMissed(missed frameSet) {
 	p.frames |= missed & p.previousMissed
 	p.previousMissed = missed
+}
+
+// prefilterBatchBlock is prefilterBlock for a block of source, which may then get a sketch.
+func (s *Scanner) prefilterBatchBlock(source *batchSource, block *Rows) (prefilterResult, error) {
+	result, err := s.prefilterBlock(block)
+	if result.isExcluded {
+		err = s.offerSketch(&source.blocks[block.Block], block)
+	}
+	return result, err
 }

@@ -59,18 +59,15 @@ func (r *Rows) getBitmapBlock() *bufferedBlock {
 
 // excludeByCaches reports whether a bitmap or a sketch shows that block has no selected row. It sets block.cachedMatches.
 func (s *Scanner) excludeByCaches(block *bufferedBlock) bool {
-	if s.excludeByTimeSlots(block.Ref) || s.excludeBySketch(block.Ref) {
+	if s.excludeByTimeSlots(block.Ref) || !s.mayPassSketches(block.Ref) {
 		return true
 	}
 	if s.prefilter.requirementKey == "" || !s.options.UsesCachedMatches {
 		return false
 	}
 	var isCached bool
-	if block.cachedMatches, isCached = s.options.Bitmaps.Get(block.getBitmapKey(s.prefilter.requirementKey)); !isCached || len(block.cachedMatches) > 0 {
-		return false
-	}
-	s.countExcludedBlock(block.Info)
-	return true
+	block.cachedMatches, isCached = s.options.Bitmaps.Get(block.getBitmapKey(s.prefilter.requirementKey))
+	return isCached && len(block.cachedMatches) == 0
 }
 
 // loadCachedMatches sets s.keep to the rows of r that pass the line filter, if those are cached.

@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -39,26 +40,34 @@ func hasVeryLongLine(lines *shred.Strings) bool {
 	return false
 }
 
-// encodeFinal encodes content as CodecShred.
+// encodeFinal encodes content as CodecShred. It returns a sketch if options ask for one, and the lines are shredded.
 //
 // A checksum covers only the encoder's output, and the input is deleted soon after. The block is therefore decoded and
 // compared with content. If the columns fail that, the block is stored with zstd, so that a bug neither alters a line
 // nor stops the tenant's publishing.
-func (e *blockEncoder) encodeFinal(content *blockContent, minShreddedBytes int, checkpoints *checkpoint.Counter) error {
-	err := e.encodeShredded(content, max(minShreddedBytes, 1), checkpoints)
-	if err == nil {
-		err = e.verifyBlock(content, checkpoints)
+func (e *blockEncoder) encodeFinal(content *blockContent, options *WriterOptions, checkpoints *checkpoint.Counter) (sketch *shred.Sketch, err error) {
+	// The verification has just decoded the texts that the sketch needs.
+	buildSketch := func(lines *shred.Column) (err error) {
+		if options.HasSearchPrefix && len(content.lines.Data) >= options.MinPhraseFilterBytes {
+			sketch, err = lines.BuildSketch(content.lines.Data)
+		} else if options.HasSearchPrefix {
+			sketch, err = lines.BuildSketch(nil)
+		}
+		return err
+	}
+	if err = e.encodeShredded(content, max(options.MinShreddedBytes, 1), checkpoints); err == nil {
+		err = e.verifyBlock(content, checkpoints, buildSketch)
 	}
 	if err == nil || checkpoints.Err() != nil {
-		return checkpoints.Err()
+		return sketch, checkpoints.Err()
 	}
 	slog.Error("a block failed the verification of its columns, and is stored with zstd", "error", err)
 	e.encodePlain(content, frame.CodecZstd)
-	if err := e.verifyBlock(content, nil); err != nil {
+	if err := e.verifyBlock(content, nil, nil); err != nil {
 		// The message must not wrap ErrCorrupt, which would blame the input.
-		return errors.New("verification of an encoded block failed: " + err.Error())
+		return nil, errors.New("verification of an encoded block failed: " + err.Error())
 	}
-	return nil
+	return nil, nil
 }
 
 func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes int, checkpoints *checkpoint.Counter) error {
@@ -115,8 +124,9 @@ func (e *blockEncoder) addSections(s *shredder, firstFrame frameKind) error {
 	return err
 }
 
-// verifyBlock reads the encoded block as a query does, and returns an error unless it equals expected.
-func (e *blockEncoder) verifyBlock(expected *blockContent, checkpoints *checkpoint.Counter) error {
+// verifyBlock reads the encoded block as a query does, and returns an error unless it equals expected. It then
+// passes shredded lines to visitLines.
+func (e *blockEncoder) verifyBlock(expected *blockContent, checkpoints *checkpoint.Counter, visitLines func(*shred.Column) error) error {
 	info := Info{Frames: e.extents[:], EntryCount: int64(len(expected.timestamps)), RawBytes: int64(expected.getRawBytes())}
 	s := NewScanner(ScanOptions{TimeRange: model.AllTime})
 	defer s.Close()
@@ -132,12 +142,12 @@ func (e *blockEncoder) verifyBlock(expected *blockContent, checkpoints *checkpoi
 	if column := findDifference(expected, actual); column != "" {
 		return fmt.Errorf("the decoded %s differ from the input", column)
 	}
-	return verifyLines(&expected.lines, actual)
+	return verifyLines(&expected.lines, actual, visitLines)
 }
 
 var errLinesDiffer = errors.New("the decoded lines differ from the input")
 
-func verifyLines(expected *shred.Strings, actual *Rows) error {
+func verifyLines(expected *shred.Strings, actual *Rows, visitLines func(*shred.Column) error) error {
 	column, err := actual.OpenShredded()
 	if err != nil {
 		return err
@@ -148,10 +158,10 @@ func verifyLines(expected *shred.Strings, actual *Rows) error {
 		}
 		return errLinesDiffer
 	}
-	if isEqual, err := column.CompareAll(expected); err != nil || isEqual {
-		return err
+	if isEqual, err := column.CompareAll(expected); err != nil || !isEqual {
+		return cmp.Or(err, errLinesDiffer)
 	}
-	return errLinesDiffer
+	return visitLines(column)
 }
 
 // findDifference returns the name of a column, other than the lines, in which actual differs from expected, or "".

@@ -52,6 +52,7 @@ type frameSet uint32
 const (
 	allFrames  frameSet = 1<<frameKindCount - 1
 	headFrames frameSet = 1<<frameHead | 1<<frameIdentity | 1<<frameSizes
+	bodyFrames          = allFrames &^ (headFrames | 1<<frameNames)
 )
 
 // all yields the kinds of s in ascending order.

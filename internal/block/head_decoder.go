@@ -23,6 +23,7 @@ func (r *Rows) readFrame(kind frameKind) ([]byte, error) {
 
 func (r *Rows) fetchFrames(frames frameSet) error {
 	r.scanner.setCurrent(r)
+	r.readFrames |= frames
 	return r.source.fetchFrames(r.Block, frames)
 }
 

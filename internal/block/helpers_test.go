@@ -190,6 +190,7 @@ type testObject struct {
 	data           []byte
 	section        model.Section
 	index          *Index
+	prefix         SearchPrefix
 	reads          []Extent
 	roundTripCount int
 }
@@ -205,7 +206,7 @@ func writeTestObject(t testing.TB, options WriterOptions, runs []model.Run) *tes
 func finishTestObject(t testing.TB, writer *ObjectWriter) *testObject {
 	info, err := writer.EndSection("tenant")
 	require.NoError(t, err)
-	object := &testObject{section: info.Section, index: new(Index)}
+	object := &testObject{section: info.Section, index: new(Index), prefix: info.SearchPrefix}
 	object.data, _, err = writer.Finish()
 	require.NoError(t, err)
 	if info.Section.EntryCount > 0 {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
 	"ringlog/internal/sched/checkpoint"
 )
@@ -18,6 +19,8 @@ type SectionInfo struct {
 	Section model.Section
 	// FirstKey and LastKey are the smallest and the largest stream key.
 	FirstKey, LastKey model.StreamKey
+	// SearchPrefix is empty without WriterOptions.HasSearchPrefix.
+	SearchPrefix SearchPrefix
 }
 
 // ObjectWriter builds one object in memory. For each tenant in order, call WriteRun or WriteFrom and then EndSection;
@@ -33,11 +36,13 @@ type ObjectWriter struct {
 	object        []byte
 	pendingFrames [][frameKindCount][]byte
 	pendingBytes  int64
-	sections      []model.Section
-	section       model.Section
-	builder       *builder
-	index         *indexBuilder
-	err           error
+	// sketches has an element for each block of the current section. It is nil for one that was copied or is not shredded.
+	sketches []*shred.Sketch
+	sections []model.Section
+	section  model.Section
+	builder  *builder
+	index    *indexBuilder
+	err      error
 }
 
 var errFinished = errors.New("object writer is finished")
@@ -60,7 +65,7 @@ func (w *ObjectWriter) startSection() {
 	w.section = model.Section{Offset: int64(len(w.object)), TimeRange: model.EmptyTimeRange}
 	clear(w.pendingFrames)
 	w.pendingFrames = w.pendingFrames[:0]
-	w.pendingBytes = 0
+	w.pendingBytes, w.sketches = 0, nil
 	w.builder.startSection()
 	w.index.reset(2 * w.options.IndexBytes)
 }
@@ -128,15 +133,16 @@ func (w *ObjectWriter) WriteFrom(it *Iterator, targetBytes int64) (hasMore bool,
 	return false, w.err
 }
 
-func (w *ObjectWriter) writeBlock(content *blockContent) error {
+func (w *ObjectWriter) writeBlock(content *blockContent) (err error) {
 	encoder := blockEncoders.Get().(*blockEncoder)
 	defer encoder.release()
+	var sketch *shred.Sketch
 	if w.options.Codec != CodecShred {
 		encoder.encodePlain(content, w.options.Codec.getFrameCodec())
-	} else if err := encoder.encodeFinal(content, w.options.MinShreddedBytes, w.Checkpoints); err != nil {
+	} else if sketch, err = encoder.encodeFinal(content, &w.options, w.Checkpoints); err != nil {
 		return err
 	}
-	w.addBlock(content.getInfo(), &encoder.keys)
+	w.addBlock(content.getInfo(), &encoder.keys, sketch)
 	for kind := range frameKindCount {
 		w.addFrame(kind, encoder.getFrame(kind), 0)
 	}
@@ -160,7 +166,7 @@ func (w *ObjectWriter) copyBlock(s *Scanner, c *cursor) error {
 	if err := cmp.Or(verifyFrames(c.source, c.index), block.explainError(block.decodeKeys())); err != nil {
 		return err
 	}
-	w.addBlock(*info, &block.keys)
+	w.addBlock(*info, &block.keys, nil)
 	for kind := range frameKindCount {
 		_, seed := info.getFrameFormat(kind)
 		w.addFrame(kind, c.source.getFrame(c.index, kind), seed)
@@ -174,7 +180,8 @@ func (w *ObjectWriter) copyBlock(s *Scanner, c *cursor) error {
 }
 
 // addBlock starts a block, for which addFrame must then be called with each kind.
-func (w *ObjectWriter) addBlock(info Info, keys *keyTable) {
+func (w *ObjectWriter) addBlock(info Info, keys *keyTable, sketch *shred.Sketch) {
+	w.sketches = append(w.sketches, sketch)
 	w.index.addBlock(info, keys)
 	w.pendingFrames = append(w.pendingFrames, [frameKindCount][]byte{})
 	w.section.TimeRange = w.section.TimeRange.Union(info.TimeRange)
@@ -232,9 +239,12 @@ func (w *ObjectWriter) EndSection(tenant string) (SectionInfo, error) {
 	w.section.Tenant = tenant
 	w.section.Length, w.section.IndexLength = int64(len(w.object))-w.section.Offset, int64(len(w.object)-indexOffset)
 	w.sections = append(w.sections, w.section)
-	info := SectionInfo{w.section, bytes.Clone(w.index.boundaryKeys.Get(0)), bytes.Clone(w.builder.lastKey)}
+	info := SectionInfo{Section: w.section, FirstKey: bytes.Clone(w.index.boundaryKeys.Get(0)), LastKey: bytes.Clone(w.builder.lastKey)}
+	if w.options.HasSearchPrefix {
+		info.SearchPrefix, w.err = newSearchPrefix(w.object, w.section, w.sketches)
+	}
 	w.startSection()
-	return info, nil
+	return info, w.err
 }
 
 // Finish appends the footer, and returns the object and its sections.

@@ -19,6 +19,11 @@ type WriterOptions struct {
 	// IsInterleaved stores the frames of each block together, so that a key range is one read, but heads cannot be read
 	// without the bodies between them.
 	IsInterleaved bool
+	// HasSearchPrefix makes EndSection return a SearchPrefix, for an object that goes to the disk cache. It requires CodecShred, and
+	// an object of one section without a footer copy.
+	HasSearchPrefix bool
+	// MinPhraseFilterBytes is the size of a block's lines from which its sketch has a phrase filter.
+	MinPhraseFilterBytes int
 	// HasFooterCopy makes Finish insert a copy of the footer before the sections. Only its result has their final offsets.
 	HasFooterCopy bool
 }
@@ -32,6 +37,7 @@ var (
 	// FinalOptions is for the form in which an entry stays.
 	FinalOptions = WriterOptions{
 		Codec: CodecShred, BlockBytes: 8 << 20, MinServiceBytes: 512 << 10, MinShreddedBytes: 64 << 10, MinCopyBytes: 4 << 20,
+		HasSearchPrefix: true, MinPhraseFilterBytes: 256 << 10,
 	}
 
 	recordOptions = WriterOptions{Codec: CodecMinLZ, BlockBytes: DefaultBlockBytes, MinServiceBytes: 32 << 10}

@@ -28,16 +28,17 @@ type prefilter struct {
 	isPrepared, hasParsedLabel bool
 	// lineRequirement is that of the line filter. valueRequirements is parallel to ScanOptions.MetadataEquals.
 	lineRequirement   textsearch.Requirement
+	sketchQuery       shred.SketchQuery
 	valueRequirements []textsearch.Requirement
 	prediction        framePrediction
 	// requirementKey is that of lineRequirement, or empty if the scan caches no matches.
 	requirementKey string
 
 	// results has an element for each block of the last call of selectCandidates. matches is their memory.
-	results             []prefilterResult
-	matches             []bool
-	pending, candidates []int
-	labelNames          frame.Strings
+	results                     []prefilterResult
+	matches                     []bool
+	pending, remote, candidates []int
+	labelNames                  frame.Strings
 }
 
 type prefilterResult struct {
@@ -46,6 +47,7 @@ type prefilterResult struct {
 	matches []bool
 	// isLineFilterApplied means that every row of matches passes the line filter.
 	isLineFilterApplied bool
+	readFrames          frameSet
 }
 
 func (p *prefilter) prepare(options *ScanOptions) {
@@ -54,6 +56,7 @@ func (p *prefilter) prepare(options *ScanOptions) {
 	}
 	p.isPrepared = true
 	p.lineRequirement = options.getRequirement()
+	p.sketchQuery = shred.NewSketchQuery(p.lineRequirement)
 	p.prediction, p.requirementKey = framePrediction{}, ""
 	// After a filter of metadata, only the remaining rows are searched.
 	if options.Bitmaps != nil && len(options.MetadataEquals) == 0 {
@@ -97,24 +100,31 @@ func (s *Scanner) selectCandidates(source *batchSource, indexes []int) ([]int, e
 	p := &s.prefilter
 	p.results = frame.ResizeZeroed(p.results, len(indexes))
 	p.matches = p.matches[:0]
-	p.pending = p.pending[:0]
+	p.pending, p.remote = p.pending[:0], p.remote[:0]
 	for position, index := range indexes {
-		if s.excludeByCaches(&source.blocks[index]) {
+		if block := &source.blocks[index]; s.excludeByCaches(block) {
 			p.results[position].isExcluded = true
-		} else if p.appliesTo(source.getInfo(index)) {
+		} else if p.appliesTo(block.Info) && block.getMissingFrames(prefixFrames) == 0 {
 			p.pending = append(p.pending, index)
+		} else if p.appliesTo(block.Info) {
+			p.remote = append(p.remote, index)
 		}
 	}
+	// The blocks with a search prefix come first, and get no predicted frames, because most of them need nothing else.
+	prefixCount := len(p.pending)
+	p.pending = append(p.pending, p.remote...)
 	source.isDeferring = true
 	// A block that needs more frames goes to the end of p.pending, so that all such blocks share a round trip.
 	for position := 0; position < len(p.pending); position++ {
 		index := p.pending[position]
-		if err := source.prefetch(p.pending[position:], p.prediction.frames); err != nil {
-			return nil, err
+		if position >= prefixCount {
+			if err := source.prefetch(p.pending[position:], p.prediction.frames); err != nil {
+				return nil, err
+			}
 		}
 		source.missed = 0
 		block := s.newRows(source, index)
-		result, err := s.prefilterBlock(block)
+		result, err := s.prefilterBatchBlock(source, block)
 		block.release()
 		p.results[index-indexes[0]] = result
 		if requested := &source.blocks[index].requested; errors.Is(err, errFramesRequested) {
@@ -179,16 +189,13 @@ func (s *Scanner) prefilterBlock(block *Rows) (result prefilterResult, err error
 	if mayMatch {
 		p.matches = append(p.matches, s.keep...)
 		result.matches = p.matches[len(p.matches)-len(s.keep):]
+		result.readFrames = block.readFrames
 	} else if err == nil {
 		result.isExcluded = true
-		s.countExcludedBlock(block.info)
+		s.stats.LinesProcessed += block.info.EntryCount
+		s.stats.BytesProcessed += block.info.sumLengths(block.readFrames)
 	}
 	return result, block.explainError(err)
-}
-
-func (s *Scanner) countExcludedBlock(info *Info) {
-	s.stats.LinesProcessed += info.EntryCount
-	s.stats.BytesProcessed += info.RawBytes
 }
 
 // prefilterLines clears s.keep for the rows that fail the line filter, and reports whether a row remains.

@@ -43,6 +43,9 @@ type Rows struct {
 	timestampMemory, levelMemory []int64
 
 	loaded Parts
+	// readFrames is the frames that were used, and selectedBytes the raw bytes of the selected streams and time range.
+	readFrames    frameSet
+	selectedBytes int64
 	// lineOffsets and metadataOffsets are PartSizes, as prefix sums.
 	lineOffsets, metadataOffsets []uint32
 	// lines and metadata have a string for each row. Those of unselected rows are unspecified.
@@ -134,7 +137,7 @@ func (s *Scanner) newRows(source Source, index int) *Rows {
 	r.rowCount = 0
 	r.Timestamps, r.Levels = nil, nil
 	r.builtKeys = r.builtKeys[:0]
-	r.loaded = 0
+	r.loaded, r.readFrames, r.selectedBytes = 0, 0, 0
 	r.columnCount = 0
 	return r
 }

@@ -131,8 +131,9 @@ func (o *ScanOptions) selectsAll(info *Info) bool {
 
 // Stats counts the work of a scan.
 type Stats struct {
-	// LinesProcessed and BytesProcessed count the entries of the selected streams and time range and their raw bytes,
-	// before the line filter and deduplication. A block that the prefilter excludes counts whole.
+	// LinesProcessed counts the entries of the selected streams and time range, before the line filter and deduplication.
+	// BytesProcessed counts their raw bytes, except in the blocks of which a Scanner has read no lines and no metadata. A block
+	// that the prefilter excludes adds all entries, but only the stored frames that were read. One that a cache excludes adds nothing.
 	LinesProcessed, BytesProcessed int64
 	// Duplicates is the number of entries that were dropped as copies of another.
 	Duplicates int64

@@ -101,7 +101,12 @@ func (s *Scanner) ScanRecord(record []byte, visit func(*Rows) error) error {
 
 // visitBlock calls visit if block has a selected row, and releases block.
 func (s *Scanner) visitBlock(block *Rows, prefiltered prefilterResult, visit func(*Rows) error) error {
-	defer block.release()
+	defer func() {
+		if (block.readFrames|prefiltered.readFrames)&bodyFrames != 0 {
+			s.stats.BytesProcessed += block.selectedBytes
+		}
+		block.release()
+	}()
 	if mayHaveRow, err := s.mayHaveSelectedTimestamp(block); !mayHaveRow {
 		return block.explainError(err)
 	}
@@ -145,6 +150,7 @@ func (r *Rows) mayHaveLabels(labels []model.Label) bool {
 func (s *Scanner) openBlock(source Source, index int) (*Rows, error) {
 	block := s.newRows(source, index)
 	err := s.selectRows(block)
+	s.stats.BytesProcessed += block.selectedBytes
 	if err == nil && block.rowCount > 0 {
 		err = block.decodeParts(headParts)
 	}
@@ -196,23 +202,23 @@ func (s *Scanner) selectRows(r *Rows) error {
 		}
 	}
 	s.stats.LinesProcessed += rowCount
-	return s.countProcessedBytes(r, rowCount)
+	return s.measureSelectedRows(r, rowCount)
 }
 
-// countProcessedBytes adds the size of the rowCount selected rows to the statistics. It estimates the size rather than
+// measureSelectedRows sets r.selectedBytes to the size of the rowCount selected rows. It estimates the size rather than
 // fetch a frame for it.
-func (s *Scanner) countProcessedBytes(r *Rows, rowCount int64) error {
+func (s *Scanner) measureSelectedRows(r *Rows, rowCount int64) error {
 	hasSizes := r.loaded&PartSizes != 0 || len(r.source.getFrame(r.Block, frameSizes)) > 0 ||
 		r.info.resolveFrames(s.visitFrames)&(1<<frameSizes) != 0
 	if rowCount == 0 || rowCount == int64(r.rowCount) || !hasSizes {
-		s.stats.BytesProcessed += r.rawBytes * rowCount / int64(r.rowCount)
+		r.selectedBytes = r.rawBytes * rowCount / int64(r.rowCount)
 		return nil
 	}
 	if err := r.decodeParts(PartSizes); err != nil {
 		return err
 	}
 	for _, span := range r.Spans {
-		s.stats.BytesProcessed += r.CountRawBytes(span)
+		r.selectedBytes += r.CountRawBytes(span)
 	}
 	return nil
 }

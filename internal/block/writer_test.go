@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
 	"ringlog/internal/require"
 )
@@ -67,10 +68,11 @@ func TestVerificationFindsEveryAlteredColumn(t *testing.T) {
 	} {
 		b := newBuilder(FinalOptions, func(content *blockContent) error {
 			var encoder blockEncoder
-			require.NoError(t, encoder.encodeFinal(content, 0, nil))
+			_, err := encoder.encodeFinal(content, &WriterOptions{}, nil)
+			require.NoError(t, err)
 			requireEqual(t, "block has byte-compressed lines", false, encoder.extents[frameLines].Length > 0)
 			alter(content)
-			return encoder.verifyBlock(content, nil)
+			return encoder.verifyBlock(content, nil, func(*shred.Column) error { return nil })
 		})
 		for _, run := range newGoldenRuns() {
 			require.NoError(t, b.addRun(run))

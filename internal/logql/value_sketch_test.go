@@ -17,7 +17,7 @@ import (
 type sketchMap map[block.SketchKey]*shred.Sketch
 
 func (m sketchMap) GetSketch(key block.SketchKey) *shred.Sketch         { return m[key] }
-func (m sketchMap) RecordSearch(key block.SketchKey) bool               { return m[key] == nil }
+func (m sketchMap) NeedsSketch(key block.SketchKey) bool                { return m[key] == nil }
 func (m sketchMap) SetSketch(key block.SketchKey, sketch *shred.Sketch) { m[key] = sketch }
 
 // generateRunWithIDs returns entries with an ID in their line and another in their metadata, and some of those IDs, including all

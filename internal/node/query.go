@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
@@ -19,14 +20,14 @@ const (
 	partIdleTimeout   = 3 * time.Hour
 )
 
-func (s *services) cacheObject(key string, data []byte) {
+func (s *services) cacheObject(key string, data []byte, prefix block.SearchPrefix) {
 	idleTimeout := partIdleTimeout
 	if _, id, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 && id.IsPack() {
 		idleTimeout = model.RecentWindow
 	} else if isLevel0 {
 		idleTimeout = level0IdleTimeout
 	}
-	s.diskCache.Write(key, []diskcache.Range{{Data: data}}, idleTimeout)
+	s.diskCache.WriteObject(key, data, prefix, idleTimeout)
 }
 
 // openDiskCache returns nil if the data directory is not writable, which a node without the ingester role does not require.

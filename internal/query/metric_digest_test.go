@@ -41,7 +41,9 @@ func TestDigestTablesSpareLinesAndAreNeverRequired(t *testing.T) {
 	merger := merge.New(merge.Config{
 		Store: store, Budget: merge.NewBudget(1 << 30), PartCounter: prometheus.NewCounter(prometheus.CounterOpts{Name: "parts"}),
 		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", false }, Logger: slog.New(slog.DiscardHandler),
-		CacheObject: func(key string, data []byte) { w.withLock(func() { built[key] = bytes.Clone(data) }) },
+		CacheObject: func(key string, data []byte, _ block.SearchPrefix) {
+			w.withLock(func() { built[key] = bytes.Clone(data) })
+		},
 	})
 	// The second round finds a copy, so the third computes a table.
 	first := w.generatePush(1, 0, time.Nanosecond)

@@ -130,6 +130,8 @@ type runLayout struct {
 	// objectEntries is the size of an object.
 	objectEntries int
 	options       block.WriterOptions
+	// cache, if not nil, gets each object, as that of its builder does.
+	cache *diskcache.Cache
 }
 
 func (c *testCluster) openObject(key string) block.ReadFunc {
@@ -206,6 +208,7 @@ func (c *testCluster) uploadRun(transaction *catalog.Transaction, entries []mode
 		}
 		object.Size = int64(len(data))
 		mustSucceed(0, c.store.Put(c.t.Context(), object.Key(), data))
+		layout.cache.WriteObject(object.Key(), data, info.SearchPrefix, time.Hour)
 		objects = append(objects, object)
 	}
 	return objects

@@ -5,8 +5,8 @@
 // Workers keep these in memory, beside parsed indexes. All describe immutable data, so none is ever invalidated.
 //
 //   - Decompressed records, while they are in use by tasks with 2 MiB of recent records.
-//   - A sketch of a block's text or of one label, once the block is wholly on disk and had a few searches for absent
-//     words.
+//   - The sketches of the objects that the node has built, which are also in its disk cache.
+//   - A sketch of another block's text, or of one label, after a few searches that found nothing in its cached frames.
 //   - The aggregate of an object, if the query has few series and does not call now, and no deletion applies. It saves
 //     the scan if the steps divide the object in the same way.
 //   - The matches of a filtered count in an object of a round, which save the scan for any steps.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/sched"
@@ -24,7 +25,7 @@ func (c *testCluster) rewriteObjects(job merge.Job, selectObjects func(*catalog.
 	job.Inputs = []merge.Input{merge.NewInput(job.Replaced)}
 	output := mustSucceed(merge.New(merge.Config{
 		Store: store, Budget: merge.NewBudget(1 << 30), PartCounter: prometheus.NewCounter(prometheus.CounterOpts{Name: "parts"}),
-		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", false }, CacheObject: func(string, []byte) {},
+		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", false }, CacheObject: func(string, []byte, block.SearchPrefix) {},
 	}).Run(c.t.Context(), job))
 	mustSucceed(job.Transaction.Commit(c.t.Context(), catalog.Change{Add: output.Objects, Remove: job.Replaced}))
 	c.withLock(func() { c.publishCount++ })

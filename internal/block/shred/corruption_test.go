@@ -29,7 +29,7 @@ func readEverything(reader *Reader, source Source, rowCount int, requirement tex
 			}
 		}
 	}
-	_, sketchErr := column.BuildSketch()
+	_, sketchErr := column.BuildSketch(nil)
 	return errors.Join(rowsErr, filterErr, shapesErr, sketchErr, column.AppendAll(new(Strings)))
 }
 

@@ -147,3 +147,14 @@ const gatherDistance = 64
 //
 //go:noescape
 func gatherWithPrefetch(dst, spans []Span, indexes []uint32) int
+
+func classifyChunks(masks []chunkMasks, text []byte) {
+	if !hasAVX2 || len(masks) == 0 {
+		classifyChunksPortable(masks, text)
+		return
+	}
+	classifyChunksAVX2(masks, text[:(len(masks)-1)*chunkStride+chunkBytes])
+}
+
+//go:noescape
+func classifyChunksAVX2(masks []chunkMasks, text []byte)

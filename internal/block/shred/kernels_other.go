@@ -31,3 +31,5 @@ func prefetchValues([]byte, []Span) {}
 func gatherSpans(dst, spans []Span, indexes []uint32) bool {
 	return gatherSpansPortable(dst, spans, indexes)
 }
+
+func classifyChunks(masks []chunkMasks, text []byte) { classifyChunksPortable(masks, text) }

@@ -82,7 +82,7 @@ type readerMemory struct {
 	spans           frame.Arena[Span]
 	columns         frame.ColumnReader
 	sketchValues    []uint32
-	sketchFilter    []uint64
+	sketchBitmap    []uint64
 
 	// The following fields hold the memory of one batch, or of one call.
 	batchIndexes     frame.Arena[uint32]

@@ -4,22 +4,27 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"ringlog/internal/block/frame"
 	"ringlog/internal/textsearch"
 )
 
-// Sketch rules out most absent words and IDs of a column in a hundredth of the time that parsing its directory takes. It is
-// immutable, and never stored.
+// Sketch rules out most absent words, IDs and phrases of a column in a hundredth of the time that parsing its directory
+// takes. It is immutable. The zero value rules out nothing.
 //
-// Each string of a column is a sequence of fragments: literals of shapes, and strings of leaves. A sketch knows which symbols can
-// meet where one fragment ends and the next starts, the grams inside text fragments, and the prefixes of the longest IDs. A literal
-// can occur only if it can be cut into parts that agree with those. Building a sketch visits each stored fragment once, and
-// rebuilds no string.
+// Each string of a column is a sequence of fragments: literals of shapes, and strings of leaves. A sketch knows which
+// symbols can meet where one fragment ends and the next starts, the grams inside and at both ends of text fragments, and
+// the prefixes of the longest IDs. A literal can occur only if it can be cut into parts that agree with those. Building
+// a sketch visits each stored fragment once, and rebuilds no string.
 type Sketch struct {
-	// followers holds, for each symbol that can end a fragment, the symbols that can start the next.
-	followers [symbolCount]symbolSet
+	// followers holds, for each symbol that can end a fragment, the little-endian symbolSet that can start the next. It is
+	// empty if the fragments are unknown.
+	followers []byte
 	// maxLengths holds the length of the longest fragment of each kind but kindText.
-	maxLengths        [kindText]int
+	maxLengths [kindText]int
+	// grams also has the keys of the starts and ends of text fragments, and of short whole ones.
 	grams, idPrefixes hashFilter
+	// phrases holds the windows of the strings. See phrase.go.
+	phrases hashFilter
 	// values is the only field of a result of BuildValueSketch.
 	values hashFilter
 }
@@ -37,6 +42,9 @@ const (
 	symbolCount = 64
 	// maxUUIDRun is the length of the last group of uuidLayout.
 	maxUUIDRun = 12
+	// maxWholeBytes is the length up to which a text fragment has a key of all of its bytes.
+	maxWholeBytes  = 8
+	symbolSetBytes = 8
 )
 
 // symbolSet has the bit 1<<symbol for each of its symbols.
@@ -55,31 +63,86 @@ var textSymbols = func() (symbols [256]uint8) {
 	return symbols
 }()
 
-// hashFilter is a Bloom filter of 32-bit values, with two bits of one word for each. Its length is a power of two.
-type hashFilter []uint64
-
-func (f hashFilter) locateValue(value uint32) (index, mask uint64) {
-	hash := uint64(value) * 0x9E3779B97F4A7C15
-	hash = (hash ^ hash>>32) * 0xD6E8FEB86659FD93
-	return hash >> 24 & uint64(len(f)-1), 1<<(hash>>58) | 1<<(hash>>52%64)
-}
-
-func (f hashFilter) mayContain(value uint32) bool {
-	index, mask := f.locateValue(value)
-	return f[index]&mask == mask
-}
-
 // getGram returns the first gramBytes of text, without the case of letters.
 func getGram(text []byte) uint32 { return binary.LittleEndian.Uint32(text) | 0x20202020 }
 
-// GetMemoryBytes returns the approximate size of s.
-func (s *Sketch) GetMemoryBytes() int64 {
-	return int64(8 * (len(s.followers) + len(s.grams) + len(s.idPrefixes) + len(s.values)))
+// getStartKey and getEndKey return the keys of the first and of the last gram of fragment. Their constants keep them
+// apart from the other keys of a filter; a collision only adds a false positive.
+func getStartKey(fragment []byte) uint32 { return getGram(fragment) ^ 0x9E3779B1 }
+
+func getEndKey(fragment []byte) uint32 {
+	return getGram(fragment[len(fragment)-gramBytes:]) ^ 0x85EBCA6B
 }
 
-// MaySatisfy returns false only if requirement holds for no string of the column.
-func (s *Sketch) MaySatisfy(requirement textsearch.Requirement) bool {
-	for _, clause := range requirement {
+// getWholeKey hashes a fragment of up to maxWholeBytes, without the case of letters.
+func getWholeKey(fragment []byte) uint32 {
+	var word uint64
+	for _, character := range fragment {
+		word = word<<8 | uint64(character|0x20)
+	}
+	return uint32(word * 0xD6E8FEB86659FD93 >> 32)
+}
+
+// listFields returns the fields of s that have a variable size.
+func (s *Sketch) listFields() [5]*[]byte {
+	return [...]*[]byte{&s.followers, (*[]byte)(&s.grams), (*[]byte)(&s.idPrefixes), (*[]byte)(&s.phrases), (*[]byte)(&s.values)}
+}
+
+// GetMemoryBytes returns the approximate size of s.
+func (s *Sketch) GetMemoryBytes() (size int64) {
+	for _, field := range s.listFields() {
+		size += int64(len(*field))
+	}
+	return size
+}
+
+// Write appends s to a frame.
+func (s *Sketch) Write(encoder *frame.Encoder) {
+	for _, length := range s.maxLengths {
+		encoder.WriteCount(length)
+	}
+	for _, field := range s.listFields() {
+		encoder.WriteSlice(*field)
+	}
+}
+
+// Read is the inverse of Write. s then aliases the frame.
+func (s *Sketch) Read(decoder *frame.Decoder) {
+	for kind := range s.maxLengths {
+		s.maxLengths[kind] = decoder.ReadCount(MaxBytes)
+	}
+	for _, field := range s.listFields() {
+		*field = decoder.ReadSlice()
+	}
+	if size := len(s.followers); size != 0 && size != symbolCount*symbolSetBytes {
+		decoder.Failf("a sketch has %d bytes of followers, expected %d", size, symbolCount*symbolSetBytes)
+	}
+}
+
+// SketchQuery is a textsearch.Requirement that is prepared for the tests of many sketches.
+type SketchQuery [][]sketchLiteral
+
+type sketchLiteral struct {
+	// text has at most maxLiteralBytes, but windowKeys are those of the whole literal.
+	text       []byte
+	windowKeys []uint32
+}
+
+// NewSketchQuery prepares requirement.
+func NewSketchQuery(requirement textsearch.Requirement) SketchQuery {
+	query := make(SketchQuery, len(requirement))
+	for index, clause := range requirement {
+		for _, literal := range clause {
+			text := literal.Text()
+			query[index] = append(query[index], sketchLiteral{text[:min(len(text), maxLiteralBytes)], appendWindowKeys(nil, text)})
+		}
+	}
+	return query
+}
+
+// MaySatisfy returns false only if the requirement of query holds for no string of the column.
+func (s *Sketch) MaySatisfy(query SketchQuery) bool {
+	for _, clause := range query {
 		if !slices.ContainsFunc(clause, s.mayContain) {
 			return false
 		}
@@ -87,45 +150,69 @@ func (s *Sketch) MaySatisfy(requirement textsearch.Requirement) bool {
 	return true
 }
 
-func (s *Sketch) mayContain(literal *textsearch.Literal) bool {
-	text := literal.Text()
-	text = text[:min(len(text), maxLiteralBytes)]
+func (s *Sketch) mayContain(literal sketchLiteral) bool {
+	for _, key := range literal.windowKeys {
+		if !s.phrases.mayContain(key, phraseFormat) {
+			return false
+		}
+	}
+	return len(s.followers) == 0 || len(literal.text) == 0 || s.mayConcatenate(literal.text)
+}
+
+func (s *Sketch) getFollowers(symbol uint8) symbolSet {
+	return symbolSet(binary.LittleEndian.Uint64(s.followers[int(symbol)*symbolSetBytes:]))
+}
+
+// mayConcatenate reports whether text may lie in a sequence of fragments.
+func (s *Sketch) mayConcatenate(text []byte) bool {
 	// allowed holds, for each offset, the symbols that can start a fragment there. The first fragment may start before text.
 	allowed := [maxLiteralBytes + 1]symbolSet{^symbolSet(0)}
 	for start, first := range text {
+		if allowed[start] == 0 {
+			continue
+		}
 		rest := text[start:]
-		for kind := range kindText + 1 {
-			var length int
-			if kind == kindText && allowed[start]>>textSymbols[first]&1 != 0 {
-				length = s.measureText(rest)
-			} else if kind != kindText && allowed[start]>>kind&1 != 0 {
-				length = s.measureValue(kind, rest)
+		if allowed[start]>>textSymbols[first]&1 != 0 && s.advanceOverText(rest, start > 0, allowed[start:]) {
+			return true
+		}
+		for kind := range kindText {
+			if allowed[start]>>kind&1 == 0 {
+				continue
 			}
+			length := s.measureValue(kind, rest)
 			if length == len(rest) {
 				return true
 			}
-			for offset, last := range rest[:length] {
-				symbol := kind
-				if kind == kindText {
-					symbol = int(textSymbols[last])
-				}
-				allowed[start+offset+1] |= s.followers[symbol]
+			for offset := range length {
+				allowed[start+offset+1] |= s.getFollowers(uint8(kind))
 			}
 		}
 	}
-	return len(text) == 0
+	return false
 }
 
-// measureText returns the length of the longest prefix of text that may lie in a fragment of kindText.
-func (s *Sketch) measureText(text []byte) int {
+// advanceOverText reports whether text may lie in one fragment of kindText. Otherwise it extends allowed at each offset of
+// text where such a fragment may end. If isAnchored is set, the fragment starts with text, and otherwise maybe before it.
+func (s *Sketch) advanceOverText(text []byte, isAnchored bool, allowed []symbolSet) bool {
+	hasKey := func(key uint32) bool { return s.grams.mayContain(key, gramFormat) }
 	length := min(len(text), gramBytes-1)
-	for length < len(text) && s.grams.mayContain(getGram(text[length+1-gramBytes:])) {
-		length++
+	if !isAnchored || len(text) < gramBytes || hasKey(getStartKey(text)) {
+		for length < len(text) && hasKey(getGram(text[length+1-gramBytes:])) {
+			length++
+		}
 	}
-	return length
+	if length == len(text) {
+		return true
+	}
+	for end := 1; end <= length; end++ {
+		if part := text[:end]; (end < gramBytes || hasKey(getEndKey(part))) && (!isAnchored || end > maxWholeBytes || hasKey(getWholeKey(part))) {
+			allowed[end] |= s.getFollowers(textSymbols[text[end-1]])
+		}
+	}
+	return false
 }
 
-// measureValue is measureText for another kind.
+// measureValue returns the length of the longest prefix of text that may lie in a fragment of kind, which is not kindText.
 func (s *Sketch) measureValue(kind int, text []byte) (length int) {
 	isID := kind == kindHexID || kind == kindUUID
 	for runLength := 0; length < min(len(text), s.maxLengths[kind]); length++ {
@@ -141,7 +228,8 @@ func (s *Sketch) measureValue(kind int, text []byte) (length int) {
 		}
 	}
 	// Only a whole ID has the greatest length.
-	if isID && length > 0 && length == s.maxLengths[kind] && !s.idPrefixes.mayContain(decodeHex(binary.LittleEndian.Uint64(text))) {
+	if isID && length >= 2*idPrefixBytes && length == s.maxLengths[kind] &&
+		!s.idPrefixes.mayContain(decodeHex(binary.LittleEndian.Uint64(text)), idFormat) {
 		return length - 1
 	}
 	return length

@@ -4,16 +4,13 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"ringlog/internal/block/frame"
 )
 
-const (
-	// maxSketchValues bounds the grams and the IDs of a sketch. A column with more is mostly text that the encoder could not split.
-	maxSketchValues = 512 << 10
-	// A filter is halved while at most this percentage of its bits is set. A literal has several grams, but only one ID.
-	gramFoldPercent, idFoldPercent = 35, 8
-)
+// maxSketchValues bounds the keys of each filter. A column with more is mostly text that the encoder could not split.
+const maxSketchValues = 512 << 10
+
+// SketchSections is what Column.BuildSketch may read.
+const SketchSections SectionSet = 1<<SectionDirectory | 1<<SectionIDPrefixes | 1<<SectionText | 1<<SectionListText
 
 // stringEdges describes the fragments at both ends of some strings.
 type stringEdges struct {
@@ -25,40 +22,58 @@ type stringEdges struct {
 type sketchBuilder struct {
 	reader *Reader
 	sketch *Sketch
-	grams  []uint32
-	ids    []*idNode
+	// followers becomes Sketch.followers.
+	followers [symbolCount]symbolSet
+	grams     []uint32
+	ids       []*idNode
 	// textBytes is the size of the text nodes so far. They are not read once it exceeds maxSketchValues.
 	textBytes int
 }
 
-// BuildSketch reads the texts and the ID prefixes of c. The result is nil if those are too large.
-func (c Column) BuildSketch() (*Sketch, error) {
+// BuildSketch reads the texts and the ID prefixes of c. text is either empty or the concatenation of all strings of c,
+// and then gives the sketch a phrase filter. The sketch omits each filter that would be too large.
+func (c Column) BuildSketch(text []byte) (*Sketch, error) {
 	r := c.reader
-	if len(r.directory) > maxSketchValues {
-		return nil, r.err
-	}
 	b := sketchBuilder{reader: r, sketch: &Sketch{}, grams: r.sketchValues[:0]}
-	b.addNode(c.root)
-	if r.sketchValues = b.grams; r.err != nil || b.textBytes > maxSketchValues {
+	if len(r.directory) <= maxSketchValues {
+		b.addNode(c.root)
+		if r.sketchValues = b.grams; b.textBytes <= maxSketchValues {
+			b.finishFragments()
+		}
+	}
+	if len(text) > 0 && r.addWork(len(text)) {
+		// A window that spans two strings only adds a false positive.
+		if r.sketchValues = appendNewWindowKeys(r.sketchValues[:0], text); len(r.sketchValues) <= maxSketchValues {
+			b.sketch.phrases = r.buildFilter(r.sketchValues, phraseFormat)
+		}
+	}
+	if r.err != nil {
 		return nil, r.err
 	}
-	b.sketch.grams = r.buildFilter(b.grams, gramFoldPercent)
+	return b.sketch, nil
+}
+
+// finishFragments follows the visit of all nodes.
+func (b *sketchBuilder) finishFragments() {
+	r, sketch := b.reader, b.sketch
+	sketch.followers = make([]byte, 0, symbolCount*symbolSetBytes)
+	for _, followers := range b.followers {
+		sketch.followers = binary.LittleEndian.AppendUint64(sketch.followers, uint64(followers))
+	}
+	sketch.grams = r.buildFilter(b.grams, gramFormat)
 	prefixes := r.sketchValues[:0]
 	for _, n := range b.ids {
-		if n.maxLength < b.sketch.maxLengths[n.getKind()] {
+		if n.maxLength < sketch.maxLengths[n.getKind()] {
 			continue
 		}
 		if len(prefixes)+n.count > maxSketchValues {
-			return nil, r.err
+			return
 		}
 		for stored := r.loadChunk(n.storedPrefixes); len(stored) >= idPrefixBytes; stored = stored[idPrefixBytes:] {
 			prefixes = append(prefixes, binary.LittleEndian.Uint32(stored))
 		}
 	}
-	if b.sketch.idPrefixes = r.buildFilter(prefixes, idFoldPercent); r.err != nil {
-		return nil, r.err
-	}
-	return b.sketch, nil
+	sketch.idPrefixes = r.buildFilter(prefixes, idFormat)
 }
 
 func (n *idNode) getKind() int {
@@ -121,6 +136,12 @@ func (b *sketchBuilder) addText(text []byte) stringEdges {
 	for rest := text; len(rest) >= gramBytes; rest = rest[1:] {
 		grams = append(grams, getGram(rest))
 	}
+	if len(text) >= gramBytes {
+		grams = append(grams, getStartKey(text), getEndKey(text))
+	}
+	if len(text) <= maxWholeBytes {
+		grams = append(grams, getWholeKey(text))
+	}
 	b.grams = grams
 	return stringEdges{first: 1 << textSymbols[text[0]], last: 1 << textSymbols[text[len(text)-1]]}
 }
@@ -154,7 +175,7 @@ func (b *sketchBuilder) addShapes(n *shapesNode) (edges stringEdges) {
 
 func (b *sketchBuilder) addFollowers(preceding, following symbolSet) {
 	for ; preceding != 0; preceding &= preceding - 1 {
-		b.sketch.followers[bits.TrailingZeros64(uint64(preceding))] |= following
+		b.followers[bits.TrailingZeros64(uint64(preceding))] |= following
 	}
 }
 
@@ -171,27 +192,4 @@ func concatenateEdges(left, right stringEdges) stringEdges {
 		result.last |= left.last
 	}
 	return result
-}
-
-// buildFilter fills a filter that suits distinct values, and then halves it while at most foldPercent of its bits are set.
-func (r *Reader) buildFilter(values []uint32, foldPercent int) hashFilter {
-	r.sketchFilter = frame.ResizeZeroed(r.sketchFilter, 1<<bits.Len(uint(len(values)*100/foldPercent/64)))
-	filter := hashFilter(r.sketchFilter)
-	for _, value := range values {
-		index, mask := filter.locateValue(value)
-		filter[index] |= mask
-	}
-	for r.addWork(len(values)); len(filter) > 1; filter = filter[:len(filter)/2] {
-		setCount := 0
-		for _, word := range filter {
-			setCount += bits.OnesCount64(word)
-		}
-		if setCount*100 > foldPercent*64*len(filter) {
-			break
-		}
-		for index, word := range filter[len(filter)/2:] {
-			filter[index] |= word
-		}
-	}
-	return slices.Clone(filter)
 }

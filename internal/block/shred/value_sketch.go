@@ -17,11 +17,11 @@ func (c Column) VisitValues(visit func(value []byte)) (isComplete bool, err erro
 	return r.err == nil, r.err
 }
 
-// BuildValueSketch returns a sketch that supports only MayHaveValue, or nil if the values are too many or incomplete.
+// BuildValueSketch returns a sketch that supports only MayHaveValue, and which rules out nothing if the values are too many or incomplete.
 func (c Column) BuildValueSketch(listValues ValueLister) (*Sketch, error) {
 	r := c.reader
 	if r.rowCount > maxSketchValues {
-		return nil, r.err
+		return &Sketch{}, r.err
 	}
 	r.sketchValues = r.sketchValues[:0]
 	isComplete, err := listValues(c, func(value []byte) {
@@ -30,12 +30,12 @@ func (c Column) BuildValueSketch(listValues ValueLister) (*Sketch, error) {
 		}
 	})
 	if !isComplete || err != nil {
-		return nil, err
+		return &Sketch{}, err
 	}
-	return &Sketch{values: r.buildFilter(r.sketchValues, idFoldPercent)}, r.err
+	return &Sketch{values: r.buildFilter(r.sketchValues, idFormat)}, r.err
 }
 
 // MayHaveValue returns false only if the ValueLister of s, a result of BuildValueSketch, did not visit value.
 func (s *Sketch) MayHaveValue(value string) bool {
-	return s.values.mayContain(uint32(xxh3.HashString(value)))
+	return s.values.mayContain(uint32(xxh3.HashString(value)), idFormat)
 }

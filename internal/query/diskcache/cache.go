@@ -1,7 +1,8 @@
 // Package diskcache keeps byte ranges of immutable objects on the local disk.
 //
-// Each object has one sparse file, in which a range lies at its offset in the object. Only memory records which ranges are
-// present, so nothing is synced and a restart begins empty. No answer depends on the cache: every I/O error or stall is a miss,
+// Each object has a sparse file, in which a range lies at its offset in the object, and may have a second one for its search
+// prefix. Only memory records which ranges are present,
+// so nothing is synced and a restart begins empty. No answer depends on the cache: every I/O error or stall is a miss,
 // and readers verify the checksums of the object's own format.
 //
 // The cache shares its file system with the WAL, whose data cannot be replaced. It therefore takes only a share of the
@@ -29,7 +30,7 @@ const (
 	reservedBytes = 1 << 30
 	spacePercent  = 75
 	// maxFileCount bounds the inodes and the memory.
-	maxFileCount = 1 << 15
+	maxFileCount = 1 << 16
 	// maxRangeCount bounds the memory of the range lists of all files.
 	maxRangeCount = 1 << 19
 	trimInterval  = time.Second
@@ -60,7 +61,7 @@ type Cache struct {
 	hasUnlistedFiles atomic.Bool
 
 	mutex sync.Mutex
-	files map[string]*cachedFile
+	files map[fileKey]*cachedFile
 	// recency holds each *cachedFile, the most recently used first.
 	recency                  list.List
 	usedBytes, capacityBytes int64
@@ -69,9 +70,22 @@ type Cache struct {
 	opened []*cachedFile
 }
 
-// cachedFile describes one object's file. Cache.mutex guards the fields after path.
+// fileKey identifies one of the files of an object.
+type fileKey struct {
+	object   string
+	isPrefix bool
+}
+
+// listFileKeys returns the files of an object in the order in which reads try them. A search that needs more than the prefix thus
+// opens only one.
+func listFileKeys(object string) [2]fileKey { return [...]fileKey{{object, false}, {object, true}} }
+
+// cachedFile describes one file. Cache.mutex guards the fields after path.
 type cachedFile struct {
-	key, owner string
+	key   fileKey
+	owner string
+	// sketches locates those of a search prefix, which follow the end of the object.
+	sketches interval
 	// path is never used again, so a reader that races with an eviction cannot read another object's bytes.
 	path        string
 	element     *list.Element
@@ -88,7 +102,7 @@ func Open(config Config) (*Cache, error) {
 	if err := errors.Join(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o700)); err != nil {
 		return nil, err
 	}
-	c := &Cache{config: config, disk: disk{openFiles: make(chan struct{}, maxOpenFiles)}, files: map[string]*cachedFile{}}
+	c := &Cache{config: config, disk: disk{openFiles: make(chan struct{}, maxOpenFiles)}, files: map[fileKey]*cachedFile{}}
 	c.trim()
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ringlog_querier_disk_cache_bytes", Help: "Size of the object ranges that are cached on the disk.",
@@ -132,12 +146,25 @@ func (c *Cache) readRanges(key string, ranges []Range, isSearch bool) (missing [
 	if c == nil {
 		return ranges
 	}
+	for _, file := range listFileKeys(key) {
+		if len(ranges) > 0 {
+			ranges = c.readFile(file, ranges, isSearch)
+		}
+	}
+	return ranges
+}
+
+func (c *Cache) readFile(key fileKey, ranges []Range, isSearch bool) (missing []Range) {
 	var present []Range
 	var reader *os.File
 	c.mutex.Lock()
 	cached := c.files[key]
+	if cached == nil {
+		c.mutex.Unlock()
+		return ranges
+	}
 	for _, requested := range ranges {
-		if cached != nil && cached.ranges.contains(requested.getInterval()) {
+		if cached.ranges.contains(requested.getInterval()) {
 			present = append(present, requested)
 		} else {
 			missing = append(missing, requested)
@@ -159,13 +186,17 @@ func (c *Cache) readRanges(key string, ranges []Range, isSearch bool) (missing [
 		return missing
 	}
 	if !errors.Is(err, errBusy) {
-		c.Remove(key)
+		c.Remove(key.object)
 	}
 	return ranges
 }
 
 // Write adds ranges, which it does not retain. The object is removed when it has not been used for idleTimeout.
 func (c *Cache) Write(key string, ranges []Range, idleTimeout time.Duration) {
+	c.writeFile(fileKey{object: key}, ranges, interval{}, idleTimeout)
+}
+
+func (c *Cache) writeFile(key fileKey, ranges []Range, sketches interval, idleTimeout time.Duration) {
 	if c == nil || len(ranges) == 0 {
 		return
 	}
@@ -183,13 +214,16 @@ func (c *Cache) Write(key string, ranges []Range, idleTimeout time.Duration) {
 	// A listed file that another program has deleted must not be created again, with zeros in its earlier ranges.
 	flags := os.O_WRONLY
 	if !isListed {
-		cached = &cachedFile{key: key, owner: getOwner(key), path: filepath.Join(c.config.Directory, rand.Text()), idleTimeout: idleTimeout}
+		cached = &cachedFile{
+			key: key, owner: getOwner(key.object), sketches: sketches, path: filepath.Join(c.config.Directory, rand.Text()),
+			idleTimeout: idleTimeout,
+		}
 		flags |= os.O_CREATE
 	}
 	if err := c.disk.transferRanges(cached.path, flags, ranges, (*os.File).Close); err == nil {
 		c.deleteFiles(c.recordRanges(cached, isListed, ranges))
 	} else if !errors.Is(err, errBusy) {
-		c.Remove(key)
+		c.Remove(key.object)
 		c.deleteFiles([]*cachedFile{cached})
 	}
 }
@@ -199,13 +233,16 @@ func (c *Cache) Remove(key string) {
 	if c == nil {
 		return
 	}
+	var removed []*cachedFile
 	c.mutex.Lock()
-	cached := c.files[key]
-	if cached != nil {
-		c.unlistFile(cached)
-		defer c.deleteFiles([]*cachedFile{cached})
+	for _, file := range listFileKeys(key) {
+		if cached := c.files[file]; cached != nil {
+			c.unlistFile(cached)
+			removed = append(removed, cached)
+		}
 	}
 	c.mutex.Unlock()
+	c.deleteFiles(removed)
 }
 
 // recordRanges makes ranges, which are written to the file of cached, visible. It returns the files to delete.
@@ -294,6 +331,9 @@ func removeFiles(paths []string) (lastError error) {
 func (c *Cache) markUsed(cached *cachedFile) {
 	cached.usedAt = time.Now()
 	c.recency.MoveToFront(cached.element)
+	if prefix := c.files[fileKey{cached.key.object, true}]; prefix != nil && prefix != cached {
+		c.markUsed(prefix)
+	}
 }
 
 func (c *Cache) addUsage(cached *cachedFile, sign int) {

@@ -82,7 +82,7 @@ func TestUnsearchedTenantDisplacesNeitherSearchedNorSmallOnes(t *testing.T) {
 	hasObject(c, "tenants/searched/6")
 	writeObjects("unsearched", 20, 10)
 	for key, expected := range map[string]bool{"small/0": true, "searched/0": true, "unsearched/17": false, "unsearched/19": true} {
-		if actual := c.files["tenants/"+key] != nil; actual != expected {
+		if actual := c.files[fileKey{object: "tenants/" + key}] != nil; actual != expected {
 			t.Errorf("the presence of %s is %t, expected %t", key, actual, expected)
 		}
 	}
@@ -98,7 +98,7 @@ func TestIdleDeletedAndOldFilesAreMisses(t *testing.T) {
 	c.Write("deleted", []Range{{0, []byte("x")}}, time.Hour)
 	c.Write("old", []Range{{0, []byte("x")}}, time.Hour)
 	c.trim()
-	c.deleteFiles([]*cachedFile{c.files["deleted"]})
+	c.deleteFiles([]*cachedFile{c.files[fileKey{object: "deleted"}]})
 	c.Write("deleted", []Range{{1, []byte("y")}}, time.Hour)
 	if hasObject(c, "idle") || hasObject(c, "deleted") || !hasObject(c, "old") {
 		t.Errorf("expected only the object old, actual %v", c.files)

@@ -19,7 +19,7 @@ func (c *Cache) EraseObjects(isSelected func(key string) bool) error {
 	}
 	c.mutex.Lock()
 	for key, cached := range c.files {
-		if isSelected(key) {
+		if isSelected(key.object) {
 			c.unlistFile(cached)
 		}
 	}

@@ -18,7 +18,7 @@ func TestFileWhoseRemovalFailedIsRemovedLater(t *testing.T) {
 			c.Write("evicted", []Range{{0, []byte("x")}}, time.Hour)
 			c.Write("kept", []Range{{0, []byte("x")}}, time.Hour)
 			// os.Remove fails for a directory that is not empty.
-			path := c.files["evicted"].path
+			path := c.files[fileKey{object: "evicted"}].path
 			child := filepath.Join(path, "child")
 			if err := errors.Join(os.Remove(path), os.MkdirAll(child, 0o700)); err != nil {
 				t.Fatal(err)

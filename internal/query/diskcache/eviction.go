@@ -12,6 +12,7 @@ import (
 // Most cached objects are written in advance and never read, so plain LRU order would let them displace the ones that searches need.
 // A full cache evicts in the order of evictionClass instead. Within a class, the owner that uses most loses its least recently used
 // file, so a large tenant does not displace small ones. The owner is the tenant, or the file itself for a level-0 object.
+// An owner loses its search prefixes after all of its other files of that class.
 
 type evictionClass int
 
@@ -57,7 +58,7 @@ func (c *Cache) enforceLimit(total, limit int64, getCost func(*cachedFile) int64
 type rankedFile struct {
 	*cachedFile
 	class evictionClass
-	// ownerCost is the cost of the file and of the more recently used ones of its owner.
+	// ownerCost is the cost of the file and of those of its owner that are evicted later.
 	ownerCost int64
 }
 
@@ -72,13 +73,18 @@ func getOwner(key string) string {
 func (c *Cache) rankFiles(reserve int64, getCost func(*cachedFile) int64) []rankedFile {
 	recentTime := time.Now().Add(-model.RecentWindow)
 	ranked, ownerCosts, isSearched := make([]rankedFile, 0, len(c.files)), map[string]int64{}, map[string]bool{}
-	for element := c.recency.Front(); element != nil; element = element.Next() {
-		cached := element.Value.(*cachedFile)
-		ownerCosts[cached.owner] += getCost(cached)
-		if cached.searchedAt.After(recentTime) {
-			isSearched[cached.owner] = true
+	for _, isPrefix := range []bool{true, false} {
+		for element := c.recency.Front(); element != nil; element = element.Next() {
+			cached := element.Value.(*cachedFile)
+			if cached.key.isPrefix != isPrefix {
+				continue
+			}
+			ownerCosts[cached.owner] += getCost(cached)
+			if cached.searchedAt.After(recentTime) {
+				isSearched[cached.owner] = true
+			}
+			ranked = append(ranked, rankedFile{cachedFile: cached, ownerCost: ownerCosts[cached.owner]})
 		}
-		ranked = append(ranked, rankedFile{cachedFile: cached, ownerCost: ownerCosts[cached.owner]})
 	}
 	slices.SortStableFunc(ranked, func(a, b rankedFile) int { return cmp.Compare(a.ownerCost, b.ownerCost) })
 	for index := range ranked {

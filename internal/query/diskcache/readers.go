@@ -18,10 +18,12 @@ func (c *Cache) FindPresent(key string, count int, locate func(index int) (offse
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cached := c.files[key]
-	for index := 0; cached != nil && index < count; index++ {
-		if offset, length := locate(index); length > 0 && cached.ranges.contains(interval{offset, offset + length}) {
-			present |= 1 << index
+	for _, file := range listFileKeys(key) {
+		cached := c.files[file]
+		for index := 0; cached != nil && index < count; index++ {
+			if offset, length := locate(index); present>>index&1 == 0 && length > 0 && cached.ranges.contains(interval{offset, offset + length}) {
+				present |= 1 << index
+			}
 		}
 	}
 	return present

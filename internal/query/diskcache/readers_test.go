@@ -25,7 +25,7 @@ func TestReadersAreBoundedAndEndWithTheirFiles(t *testing.T) {
 	if present := c.FindPresent(key, 2, func(index int) (int64, int64) { return int64(1 - index), 1 }); present != 0b10 {
 		t.Errorf("expected only the second range to be present, actual bits %b", present)
 	}
-	if err := os.Truncate(c.files[key].path, 0); err != nil || hasObject(c, key) {
+	if err := os.Truncate(c.files[fileKey{object: key}].path, 0); err != nil || hasObject(c, key) {
 		t.Errorf("a truncated file is a hit; truncation error %v", err)
 	}
 	checkReaderCount(maxReaders - 1)

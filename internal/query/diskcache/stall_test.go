@@ -14,7 +14,7 @@ import (
 
 // stallFile replaces the file of key with a named pipe, whose opening blocks until the returned function is called.
 func stallFile(t *testing.T, c *Cache, key string) (resume func()) {
-	path := c.files[key].path
+	path := c.files[fileKey{object: key}].path
 	link := t.TempDir() + "/pipe"
 	if err := errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600), os.Link(path, link)); err != nil {
 		t.Fatal(err)

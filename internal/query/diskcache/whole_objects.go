@@ -9,7 +9,7 @@ func (c *Cache) ReadAll(key string) []byte {
 	}
 	var size int64
 	c.mutex.Lock()
-	if cached := c.files[key]; cached != nil && len(cached.ranges) > 0 {
+	if cached := c.files[fileKey{object: key}]; cached != nil && len(cached.ranges) > 0 {
 		size = cached.ranges[0].end
 	}
 	c.mutex.Unlock()
@@ -27,7 +27,7 @@ func (c *Cache) RestartIdleTimeout(key string) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if cached := c.files[key]; cached != nil {
+	if cached := c.files[fileKey{object: key}]; cached != nil {
 		cached.usedAt = time.Now()
 	}
 }

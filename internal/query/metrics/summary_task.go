@@ -63,8 +63,7 @@ func (s *scanTask) countSummaries(ctx context.Context, leaf *logql.Leaf) error {
 			sink.entryCount = 0
 			err := counter.Count(section.directory, pages)
 			section.directory = nil
-			meanBytes := float64(section.Summary.RawBytes) / float64(section.Summary.EntryCount)
-			s.task.AddScanStats(block.Stats{LinesProcessed: sink.entryCount, BytesProcessed: int64(meanBytes * float64(sink.entryCount))})
+			s.task.AddScanStats(block.Stats{LinesProcessed: sink.entryCount})
 			return err
 		})
 	}

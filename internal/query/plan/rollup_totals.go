@@ -197,7 +197,6 @@ func (l *totalsListing) addTotals(ctx context.Context, timeRange model.TimeRange
 			if !isSelected || !timeRange.Contains(timestamp) {
 				return nil
 			}
-			statistics.ProcessedBytes += total.RawBytes
 			for _, count := range total.EntryCounts {
 				statistics.ProcessedLines += count
 			}

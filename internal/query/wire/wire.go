@@ -72,8 +72,8 @@ type Reply[Result any] struct {
 
 // Statistics describes the work of one query or task.
 type Statistics struct {
-	// ProcessedLines counts the entries of the selected streams and time range in the blocks that were scanned, and
-	// ProcessedBytes is the size of their lines and metadata, whether or not the query had to decompress those.
+	// ProcessedLines counts the entries of the selected streams and time range that were scanned or counted. ProcessedBytes is
+	// the size of their lines and metadata, except for those that the query skipped; see block.Stats.
 	ProcessedBytes int64 `cbor:"1,keyasint,omitempty"`
 	ProcessedLines int64 `cbor:"2,keyasint,omitempty"`
 	// BucketRequests and BucketBytes count the range reads that no cache answered.

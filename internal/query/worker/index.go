@@ -54,11 +54,20 @@ func (t *Task) GetMaxIndexBytes() int64 { return t.worker.config.Memory.GetMaxBy
 // VisitIndexes calls visit for each of t.Sections, in any order. An index includes its postings if needsPostings is true
 // for it, and if they fit in memory. The task holds few indexes at once, because nothing bounds their total size.
 func (t *Task) VisitIndexes(ctx context.Context, needsPostings func(*block.Index) bool, visit IndexVisitor) error {
+	return t.visitIndexes(ctx, nil, needsPostings, visit)
+}
+
+// visitIndexes omits the sections whose sketches fail filter, which may be nil.
+func (t *Task) visitIndexes(ctx context.Context, filter *block.SectionFilter, needsPostings func(*block.Index) bool, visit IndexVisitor) error {
 	loader := indexLoader{Task: t, needsPostings: needsPostings, visit: visit}
 	t.retainedIndexBytes = 0
 	var missing []int
 	for position, section := range t.Sections {
-		if index, isCached := t.worker.indexes.Get(indexKey{section.Key, t.header.Tenant}); !isCached {
+		if filter != nil && !filter.MaySelect(t.getSketchList(section)) {
+			if err := t.Checkpoint(ctx); err != nil {
+				return err
+			}
+		} else if index, isCached := t.worker.indexes.Get(indexKey{section.Key, t.header.Tenant}); !isCached {
 			missing = append(missing, position)
 		} else if err := loader.addIndex(ctx, position, index); err != nil {
 			return err
@@ -217,7 +226,8 @@ func (t *Task) selectBlocks(ctx context.Context, options block.ScanOptions, reta
 ) ([][]block.Ref, error) {
 	options.Checkpoint = func() error { return t.Checkpoint(ctx) }
 	refs := make([][]block.Ref, len(t.Sections))
-	err := t.VisitIndexes(ctx, func(index *block.Index) bool { return index.NeedsPostings(options) }, func(position int, index *block.Index) error {
+	needsPostings := func(index *block.Index) bool { return index.NeedsPostings(options) }
+	err := t.visitIndexes(ctx, block.NewSectionFilter(options), needsPostings, func(position int, index *block.Index) error {
 		blocks := index.SelectBlocks(options)
 		if len(blocks) == 0 {
 			return nil

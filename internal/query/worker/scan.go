@@ -9,7 +9,7 @@ import "ringlog/internal/block"
 // NewScanner is block.NewScanner for the sources of the task. The caller must call Close.
 func (t *Task) NewScanner(options block.ScanOptions) *block.Scanner {
 	options.LineCache = t.newLineCache(options.LineFilter != nil)
-	options.Sketches, options.Bitmaps = t.worker.sketches, t.worker.bitmaps
+	options.Sketches, options.Bitmaps = &sketchCache{task: t}, t.worker.bitmaps
 	options.Exclusions = t.exclusions
 	if !t.hasSeenCorruption {
 		options.FindLocal = func(key string, extents []block.Extent) uint32 {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ringlog/internal/block"
+	"ringlog/internal/block/shred"
 	"ringlog/internal/bucket"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
@@ -48,13 +49,15 @@ type Config struct {
 
 // Worker holds what the tasks of one node share.
 type Worker struct {
-	config   Config
-	bucket   *bucketReader
-	indexes  *memory.Cache[indexKey, *block.Index]
-	lines    transientCache[frameKey, []byte]
-	sketches sketchCache
-	bitmaps  *memory.Cache[block.BitmapKey, block.Bitmap]
-	records  transientCache[recordKey, *block.SharedRecord]
+	config  Config
+	bucket  *bucketReader
+	indexes *memory.Cache[indexKey, *block.Index]
+	lines   transientCache[frameKey, []byte]
+	// sketchLists holds the sketches from encoders, and sketches those that searches have built.
+	sketchLists *memory.Cache[indexKey, *block.SketchList]
+	sketches    *memory.Cache[block.SketchKey, *shred.Sketch]
+	bitmaps     *memory.Cache[block.BitmapKey, block.Bitmap]
+	records     transientCache[recordKey, *block.SharedRecord]
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
@@ -68,7 +71,8 @@ func New(config Config) *Worker {
 		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          newTransientCache[frameKey, []byte](config.Memory),
 		bitmaps:        memory.NewCache[block.BitmapKey, block.Bitmap](config.Memory),
-		sketches:       sketchCache{memory.NewCache[block.SketchKey, *sketchEntry](config.Memory)},
+		sketches:       memory.NewCache[block.SketchKey, *shred.Sketch](config.Memory),
+		sketchLists:    memory.NewCache[indexKey, *block.SketchList](config.Memory),
 		records:        newTransientCache[recordKey, *block.SharedRecord](config.Memory),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),

@@ -84,7 +84,7 @@ type Config struct {
 	RoundPartBytes, PackedTenantBytes int64
 	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a part of a
 	// round, or a level-0 object. It must not retain data.
-	CacheObject func(key string, data []byte)
+	CacheObject func(key string, data []byte, prefix block.SearchPrefix)
 	// ReadCached is as in merge.Config.
 	ReadCached func(read block.Read) bool
 	Logger     *slog.Logger
@@ -121,7 +121,7 @@ func New(config Config) *Compactor {
 		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return 0, nil }
 	}
 	if config.CacheObject == nil {
-		config.CacheObject = func(string, []byte) {}
+		config.CacheObject = func(string, []byte, block.SearchPrefix) {}
 	}
 	c := &Compactor{
 		config: config, store: config.Store, environment: config.Store.Environment(),

@@ -18,7 +18,7 @@ func (f *fixture) newCachingCompactor() *Compactor {
 	cluster := &testCluster{ids: []model.NodeID{"0"}}
 	node := f.newCompactorWithConfig(Config{
 		Cluster: cluster, NodeID: "0",
-		CacheObject: func(key string, data []byte) { objects.Store(key, bytes.Clone(data)) },
+		CacheObject: func(key string, data []byte, _ block.SearchPrefix) { objects.Store(key, bytes.Clone(data)) },
 		ReadCached: func(read block.Read) bool {
 			data, isCached := objects.Load(read.Object)
 			return isCached && block.NewBytesReader(data.([]byte), 0)(read.Offset, read.Data) == nil

@@ -40,7 +40,7 @@ type Config struct {
 	Logger    *slog.Logger
 	Metrics   merge.StageMetrics
 	// CacheObject is called with each uploaded object of large tenants or with recent entries. It must not retain data.
-	CacheObject func(key string, data []byte)
+	CacheObject func(key string, data []byte, prefix block.SearchPrefix)
 	// QuarantineCounter counts the records that were uploaded without being decoded.
 	QuarantineCounter prometheus.Counter
 }
@@ -112,7 +112,7 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 		return model.Level0Object{}, err
 	}
 	if id.IsLargeTenantObject() || f.config.Store.HasRecentSection(sections) {
-		f.config.CacheObject(key, data)
+		f.config.CacheObject(key, data, block.SearchPrefix{})
 	}
 	var entryCount int64
 	for _, section := range sections {

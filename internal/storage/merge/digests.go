@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 
+	"ringlog/internal/block"
 	"ringlog/internal/storage/probe"
 )
 
@@ -21,7 +22,7 @@ func (m *localMerge) cacheDigests(ctx context.Context, table []byte) error {
 		return nil
 	}
 	return m.slot.RunBlocking(ctx, func() error {
-		m.config.CacheObject(probe.GetDigestTableKey(m.output.Objects[len(m.output.Objects)-1].Key()), table)
+		m.config.CacheObject(probe.GetDigestTableKey(m.output.Objects[len(m.output.Objects)-1].Key()), table, block.SearchPrefix{})
 		return nil
 	})
 }

@@ -198,7 +198,9 @@ func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetByt
 
 // writeObject uploads the next entries as one object, unless there are none.
 func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (hasMore bool, err error) {
-	writer := block.NewObjectWriter(m.buffer, m.budget.GetWriterOptions(m.IsDense))
+	options := m.budget.GetWriterOptions(m.IsDense)
+	options.HasSearchPrefix = false // Only the objects of a windowWriter are cached.
+	writer := block.NewObjectWriter(m.buffer, options)
 	hasMore, err = WriteEntries(writer, entries, m.budget.ObjectBytes, func() error {
 		return cmp.Or(m.memory.reserveLabels(entries.GetKeyBytes()+writer.GetLabelBytes()), m.slot.Checkpoint(ctx))
 	})
@@ -233,5 +235,5 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	}
 	object.Size = int64(len(data))
 	m.output.Objects = append(m.output.Objects, object)
-	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: m.windows != nil && object.IsDense})
+	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: m.windows != nil && object.IsDense, prefix: info.SearchPrefix})
 }

@@ -43,7 +43,7 @@ type Config struct {
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.
 	GetPlacementNode func(tenant string, placementKey uint64) (node model.NodeID, isReachable bool)
 	// CacheObject is called with each object that this node uploads for a round. It must not retain data.
-	CacheObject func(key string, data []byte)
+	CacheObject func(key string, data []byte, prefix block.SearchPrefix)
 	Logger      *slog.Logger
 	// PartCounter counts the parts that this node wrote, and RepeatedPartCounter those that failed on a peer.
 	PartCounter, RepeatedPartCounter prometheus.Counter

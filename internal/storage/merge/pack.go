@@ -46,7 +46,7 @@ func (m *Merger) UploadPack(ctx context.Context, key string, sizeHint int64, vis
 		return nil, err
 	}
 	if err = m.store.Bucket().Put(ctx, key, data); err == nil && m.store.HasRecentSection(sections) {
-		m.config.CacheObject(key, data)
+		m.config.CacheObject(key, data, block.SearchPrefix{})
 	}
 	return sections, err
 }

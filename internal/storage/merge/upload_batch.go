@@ -3,6 +3,8 @@ package merge
 import (
 	"bytes"
 	"context"
+
+	"ringlog/internal/block"
 )
 
 // A merge writes at least one object for each day, so a small input can give thousands. Their latencies must not add up: a
@@ -16,8 +18,9 @@ const (
 type upload struct {
 	key  string
 	data []byte
-	// isCached is set if the object also goes to Config.CacheObject.
+	// isCached is set if the object also goes to Config.CacheObject, with prefix.
 	isCached bool
+	prefix   block.SearchPrefix
 }
 
 // uploadBatch holds the objects of Output.Objects that are not uploaded yet.
@@ -47,7 +50,7 @@ func (m *localMerge) sendUploadBatch(ctx context.Context) error {
 	send := func(ctx context.Context, index int) error {
 		err := m.store.Bucket().Put(ctx, pending[index].key, pending[index].data)
 		if err == nil && pending[index].isCached {
-			m.config.CacheObject(pending[index].key, pending[index].data)
+			m.config.CacheObject(pending[index].key, pending[index].data, pending[index].prefix)
 		}
 		return err
 	}

@@ -13,13 +13,13 @@ type SketchKey struct {
 	Label string
 }
 
-// SketchCache holds sketches of blocks, with which ScanBlocks skips most blocks of a search for a rare text or label value.
+// SketchCache holds sketches of blocks, with which ScanBlocks skips most blocks of a search for a rare text or label value. Those of
+// new objects come from their writers. A scan builds the others, and all sketches of labels, from frames that are local.
 type SketchCache interface {
 	// GetSketch returns nil if there is none.
 	GetSketch(key SketchKey) *shred.Sketch
-	// RecordSearch counts a search of a local block that a sketch might have saved, and reports whether to call SetSketch.
-	RecordSearch(key SketchKey) (needsSketch bool)
-	// SetSketch receives nil if the block cannot have a sketch.
+	// NeedsSketch follows a search that a sketch might have saved, and reports whether to call SetSketch.
+	NeedsSketch(key SketchKey) bool
 	SetSketch(key SketchKey, sketch *shred.Sketch)
 }
 
@@ -30,16 +30,11 @@ func (r Ref) getSketchKey(firstFrame frameKind, label string) SketchKey {
 	return SketchKey{r.Object, r.Info.getExtent(firstFrame).Offset, label}
 }
 
-// excludeBySketch reports whether a cached sketch shows that no row of ref passes the prefilter.
-func (s *Scanner) excludeBySketch(ref Ref) bool {
-	if s.options.Sketches == nil || s.mayPassSketches(ref) {
-		return false
-	}
-	s.countExcludedBlock(ref.Info)
-	return true
-}
-
+// mayPassSketches returns false only if no row of ref passes the prefilter.
 func (s *Scanner) mayPassSketches(ref Ref) bool {
+	if s.options.Sketches == nil {
+		return true
+	}
 	lacksValue := func(firstFrame frameKind, label, value string) bool {
 		if len(value) < MinIDBytes || !ref.Info.hasFrame(firstFrame) {
 			return false
@@ -59,23 +54,24 @@ func (s *Scanner) mayPassSketches(ref Ref) bool {
 		return true
 	}
 	sketch := s.options.Sketches.GetSketch(ref.getSketchKey(firstLineFrame, ""))
-	return sketch == nil || sketch.MaySatisfy(s.prefilter.lineRequirement)
+	return sketch == nil || sketch.MaySatisfy(s.prefilter.sketchQuery)
 }
 
-// offerSketch follows the exclusion of a local block by the prefilter.
-func (s *Scanner) offerSketch(object string, block *Rows) error {
-	if s.options.Sketches == nil || !s.prefilter.appliesToLines(block.info) {
+// offerSketch follows the exclusion of block, whose frames are in buffered, by the prefilter.
+func (s *Scanner) offerSketch(buffered *bufferedBlock, block *Rows) error {
+	const sketchFrames = frameSet(shred.SketchSections) << firstLineFrame
+	if s.options.Sketches == nil || !s.prefilter.appliesToLines(block.info) || block.info.resolveFrames(sketchFrames)&^buffered.local != 0 {
 		return nil
 	}
-	key := Ref{Object: object, Info: block.info}.getSketchKey(firstLineFrame, "")
-	if !s.options.Sketches.RecordSearch(key) {
+	key := buffered.getSketchKey(firstLineFrame, "")
+	if !s.options.Sketches.NeedsSketch(key) {
 		return nil
 	}
 	column, err := block.OpenShredded()
 	if err != nil {
 		return err
 	}
-	sketch, err := column.BuildSketch()
+	sketch, err := column.BuildSketch(nil)
 	if err == nil {
 		s.options.Sketches.SetSketch(key, sketch)
 	}
@@ -90,7 +86,7 @@ func (s *Scanner) offerValueSketch(block *Rows, firstFrame frameKind, label stri
 	}
 	buffered := &source.blocks[block.Block]
 	key := buffered.getSketchKey(firstFrame, label)
-	if buffered.getMissingFrames(allFrames) != 0 || !s.options.Sketches.RecordSearch(key) {
+	if buffered.getMissingFrames(allFrames) != 0 || !s.options.Sketches.NeedsSketch(key) {
 		return nil
 	}
 	sketch, err := column.BuildValueSketch(listValues)
