@@ -17,18 +17,22 @@ import (
 
 const defaultDuration = time.Minute
 
+// minSearchGeneratorCount is the number of generators from which one only searches by default.
+const minSearchGeneratorCount = 3
+
 // openLoopSearches are the default search rates of an open loop. A closed loop measures only the write path.
 var openLoopSearches = bench.SearchConfig{ReadsPerSecond: 2, ProbesPerSecond: 10, IncidentsPerSecond: 1, OthersPerSecond: 2}
 
 // runFlags holds the flags of a run. Some defaults depend on other flags; buildConfig resolves them.
 type runFlags struct {
-	set         *pflag.FlagSet
-	config      bench.Config
-	presetName  string
-	startTime   int64
-	faults      []string
-	scale       float64
-	maxDataSize string
+	set            *pflag.FlagSet
+	config         bench.Config
+	presetName     string
+	startTime      int64
+	faults         []string
+	externalFaults []string
+	scale          float64
+	maxDataSize    string
 }
 
 func addRunFlags(set *pflag.FlagSet) *runFlags {
@@ -72,6 +76,7 @@ func (f *runFlags) addWorkloadFlags() {
 	set.IntVar(&f.config.Load.LineCount, "lines", 0, "lines to push, over all generators")
 	set.Float64Var(&f.config.Load.LinesPerSecond, "rate", 0, "lines per second of an open loop, over all generators; 0 for a closed loop")
 	set.StringSliceVar(&f.config.GeneratorAddresses, "generator-addrs", nil, "`HOST:PORT` of each process that shares the load, at which it serves the others")
+	set.BoolVar(&shape.HasSearchGenerator, "search-generator", false, "generator 0 sends no load (default with incident searches and at least 3 generators)")
 	set.IntVar(&shape.GeneratorIndex, "generator-index", 0, "index of this process; 0 measures, flushes and compacts the servers")
 }
 
@@ -82,6 +87,9 @@ func (f *runFlags) addLoadFlags() {
 	set.Int64Var(&f.startTime, "start-at", 0, "start the load at this Unix time in `seconds`")
 	set.DurationVar(&load.AttemptTimeout, "attempt-timeout", 5*time.Second, "time after which a push or probe moves to another node")
 	set.DurationVar(&load.RetryTimeout, "retry-timeout", time.Minute, "time after which a request is not retried")
+	set.StringVar(&load.Agents.Backoff, "agent-backoff", "", "retry pushes as log agents do: `ignore-retry-after` waits 0.5 s to 5 minutes, and obey-retry-after 2.5 to 30 s")
+	set.Lookup("agent-backoff").NoOptDefVal = bench.BackoffIgnoringRetryAfter
+	set.IntVar(&load.Agents.QueueLength, "agent-queue", 0, "`pushes` that an agent queues, one a second, while it retries one; 0 retries each push by itself")
 	set.BoolVar(&load.FollowsReadiness, "follow-ready", false, "send no request to a node whose /ready fails, as a load balancer would")
 	set.Float64Var(&searches.ReadsPerSecond, "read-rate", 0, "reads per second around random acknowledged pushes (default 2 in an open loop)")
 	set.Float64Var(&searches.ProbesPerSecond, "probe-rate", 0, "freshness probes per second over all tenants (default 10 in an open loop)")
@@ -98,6 +106,7 @@ func (f *runFlags) addLoadFlags() {
 	set.IntVar(&noise.HeavyTenant, "heavy-tenant", 1, "`index` of the heavy tenant; 0 is the largest")
 	set.DurationVar(&noise.Start, "noise-start", 20*time.Second, "start of the burst and the heavy queries")
 	set.DurationVar(&noise.Duration, "noise-duration", 0, "length of the burst and the heavy queries (default until the end)")
+	set.StringArrayVar(&f.externalFaults, "external-fault", nil, "a `fault` as in --fault that you will inject into a node of --urls, so that --grace applies; may be repeated")
 	set.StringArrayVar(&f.faults, "fault", nil, "`ACTION:NODE@START[+DURATION]` kills, pauses or slows a local node, as in kill:1@30s or cpu=10%:2@1m+20s; may be repeated")
 }
 
@@ -152,6 +161,8 @@ func (f *runFlags) buildConfig() (bench.Config, error) {
 			setDefault(f.set, "incident-rate", &config.Searches.IncidentsPerSecond, openLoopSearches.IncidentsPerSecond)
 		}
 	}
+	setDefault(f.set, "search-generator", &config.Workload.HasSearchGenerator,
+		config.Searches.IncidentsPerSecond > 0 && config.Workload.GeneratorCount >= minSearchGeneratorCount)
 	f.applyStageDefaults(&config)
 	if f.startTime != 0 {
 		config.Load.StartTime = time.Unix(f.startTime, 0)
@@ -159,11 +170,12 @@ func (f *runFlags) buildConfig() (bench.Config, error) {
 	if config.VerifiedLineCount < 0 {
 		config.VerifiedLineCount = math.MaxInt
 	}
-	for _, text := range f.faults {
+	for index, text := range slices.Concat(f.faults, f.externalFaults) {
 		fault, err := bench.ParseFault(text)
 		if err != nil {
 			return bench.Config{}, err
 		}
+		fault.IsExternal = index >= len(f.faults)
 		config.Faults = append(config.Faults, fault)
 	}
 	setDefault(f.set, "operator-token", &config.Target.OperatorToken, os.Getenv("RINGLOG_TOKEN"))

@@ -66,12 +66,10 @@ latency. It exits with status 1 if an answer was wrong, a request failed, a meas
 			return err
 		}
 		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		config.ReportPath = *reportPath
 		report, err := bench.Run(command.Context(), config)
-		if err != nil {
+		if report == nil {
 			return err
-		}
-		if *reportPath != "" {
-			err = report.WriteFile(*reportPath)
 		}
 		return errors.Join(err, printReport(command, report, *printOptions))
 	}

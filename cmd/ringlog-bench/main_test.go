@@ -96,32 +96,39 @@ func TestRunsAgainstCluster(t *testing.T) {
 		expectOutput(t, output, "p99 by service compacted", "dashboard of 7 days compacted", "first GETs", "6,250 lines compared", "checker 0 violations")
 	})
 
-	for _, verification := range []string{"--verify-totals=false", "--verify-totals"} {
-		t.Run("two generators with "+verification, func(t *testing.T) {
+	// With three generators, the first only searches.
+	for generatorCount, verification := range map[int]string{2: "--verify-totals=false", 3: "--verify-totals"} {
+		t.Run(fmt.Sprint(generatorCount, " generators with ", verification), func(t *testing.T) {
 			t.Parallel()
 			cluster, directory := startCluster(t), t.TempDir()
 			startTime := strconv.FormatInt(time.Now().Unix()+1, 10)
 			port := findBasePort(t)
-			addresses := fmt.Sprintf("127.0.0.1:%d,127.0.0.1:%d", port, port+1)
+			var addresses, paths []string
+			for index := range generatorCount {
+				addresses = append(addresses, fmt.Sprint("127.0.0.1:", port+index))
+				paths = append(paths, filepath.Join(directory, strconv.Itoa(index)))
+			}
 			var group errgroup.Group
-			for _, index := range []string{"0", "1"} {
+			for index, path := range paths {
 				group.Go(func() error {
 					_, err := runBench(t, slices.Concat(incidentWorkload, []string{"--urls", strings.Join(cluster.GetNodeURLs(), ","),
-						"--objstore-urls", cluster.Objstore.HTTPURL, "--generator-addrs", addresses, "--generator-index", index,
-						"--start-at", startTime, "--rate", "2000", "--duration", "1s", "--incident-rate", "8",
-						verification, "--report", filepath.Join(directory, index)})...)
+						"--objstore-urls", cluster.Objstore.HTTPURL, "--generator-addrs", strings.Join(addresses, ","),
+						"--generator-index", strconv.Itoa(index), "--start-at", startTime, "--rate", "2000", "--duration", "1s",
+						"--incident-rate", "8", verification, "--report", path})...)
 					return err
 				})
 			}
 			if err := group.Wait(); err != nil {
 				t.Fatal(err)
 			}
-			output, err := runBench(t, "report", filepath.Join(directory, "0"), filepath.Join(directory, "1"))
+			output, err := runBench(t, append([]string{"report"}, paths...)...)
 			if err != nil {
 				t.Error(err)
 			}
-			expectOutput(t, output, "2 of 2 generators", "acknowledged 2,000 lines", "stored bytes per line",
+			expectOutput(t, output, fmt.Sprintf("%d of %[1]d generators", generatorCount), "acknowledged 2,000 lines", "stored bytes per line",
 				"after compaction counts of 4 tenants checked, 2,000 lines compared", "checker 0 violations")
+			firstOutput, _ := runBench(t, "report", paths[0]) // It fails, since reports are missing.
+			expectOutput(t, firstOutput, "incident common", map[int]string{2: "acknowledged 1,000 lines", 3: "acknowledged 0 lines"}[generatorCount])
 		})
 	}
 }

@@ -66,6 +66,8 @@ type Config struct {
 	SuiteDuration time.Duration `json:"suite_duration"`
 
 	Logger *slog.Logger `json:"-"`
+	// ReportPath, unless it is empty, gets the report after each stage and at the end, also that of an interrupted run.
+	ReportPath string `json:"-"`
 }
 
 // LoadConfig describes the ordinary pushes. The load ends at LineCount or Duration, whichever is not 0 and first.
@@ -86,6 +88,8 @@ type LoadConfig struct {
 	AttemptTimeout time.Duration `json:"attempt_timeout"`
 	// RetryTimeout is the time after which a push or a search is not retried.
 	RetryTimeout time.Duration `json:"retry_timeout"`
+	// Agents applies to the pushes of an open loop.
+	Agents AgentConfig `json:"agents,omitzero"`
 	// FollowsReadiness sends no request to a node whose /ready fails, as a load balancer would.
 	FollowsReadiness bool `json:"follows_readiness"`
 }
@@ -219,17 +223,22 @@ func (c *Config) validate() error {
 		return errors.New("verifying totals needs Ringlog, at least two generators and a start time")
 	case !(target.NodeCores >= 0) || target.NodeCores > 0 && (target.System != SystemRinglog || len(target.URLs) > 0):
 		return fmt.Errorf("a limit of %v cores for each node must be positive, and needs a local Ringlog cluster", target.NodeCores)
+	case c.Workload.HasSearchGenerator && !c.isOpenLoop():
+		return errors.New("a generator that only searches needs an open loop: set a rate")
 	case c.Scenario.ExpectsOverload && !c.hasBurst():
 		return errors.New("an expected overload needs a burst")
 	case c.hasSearches() && target.System == SystemVictoriaLogs:
 		return errors.New("searches during the load need Ringlog: VictoriaLogs acknowledges lines before they are searchable")
 	}
 	for _, fault := range c.Faults {
-		if target.System != SystemRinglog || len(target.URLs) > 0 || fault.NodeIndex >= target.NodeCount {
+		if fault.IsExternal && (fault.IsRank || fault.NodeIndex >= len(target.URLs)) {
+			return fmt.Errorf("an external fault of node %d needs the index of one of the %d URLs", fault.NodeIndex, len(target.URLs))
+		}
+		if !fault.IsExternal && (target.System != SystemRinglog || len(target.URLs) > 0 || fault.NodeIndex >= target.NodeCount) {
 			return fmt.Errorf("a fault of node %d needs a local Ringlog cluster with that node", fault.NodeIndex)
 		}
 	}
-	return nil
+	return load.Agents.validate()
 }
 
 // getBaseline returns the ordinary rate of tenant in bytes per second, over all generators.

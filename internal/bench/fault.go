@@ -36,6 +36,8 @@ type Fault struct {
 	NodeIndex int           `json:"node_index"`
 	// IsRank means that NodeIndex is still a rank in the first partition of the largest tenant. See resolveFaults.
 	IsRank bool `json:"-"`
+	// IsExternal means that another program injects the fault, which the run only takes into account.
+	IsExternal bool `json:"is_external,omitempty"`
 	// Start is the time since the start of the load.
 	Start time.Duration `json:"start"`
 	// Duration is the time until the fault is undone, at the latest when the load ends. If it is 0, a killed node stays
@@ -96,7 +98,7 @@ func (r *run) resolveFaults(ctx context.Context) error {
 
 // injectFaults applies and undoes the faults of one node, one after another. ctx ends with the load.
 func (r *run) injectFaults(ctx context.Context, nodeIndex int) error {
-	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(fault Fault) bool { return fault.NodeIndex != nodeIndex })
+	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(fault Fault) bool { return fault.NodeIndex != nodeIndex || fault.IsExternal })
 	slices.SortFunc(faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	for _, fault := range faults {
 		if !wait.SleepUntil(ctx, r.startTime.Add(fault.Start)) {

@@ -23,7 +23,7 @@ func (h *Histogram) addSample(latency time.Duration) {
 }
 
 func (h *Histogram) addHistogram(other Histogram) {
-	if h.Buckets == nil {
+	if h.Buckets == nil && len(other.Buckets) > 0 {
 		h.Buckets = map[int]int64{}
 	}
 	for bucket, count := range other.Buckets {

@@ -21,6 +21,10 @@ const (
 	rareMatchCount = 30
 	// maxLineDraws bounds the search for a line whose ID has not been searched for.
 	maxLineDraws = 10_000
+	// One of newTextPeriod searches of operationCommon has a new text. For each newFilterPeriod searches of
+	// operationFilter, there is one of operationNewFilter.
+	newTextPeriod   = 10
+	newFilterPeriod = 30
 )
 
 var incidentKinds = []string{operationCommon, operationRare, operationAbsent, operationTrace, operationHistogram, operationFilter}
@@ -37,9 +41,13 @@ func (r *run) runIncidentSearches(scheduleContext, ctx context.Context) error {
 	searches.Go(func() {
 		rate := r.Searches.IncidentsPerSecond * float64(len(incidentKinds))
 		r.runSchedule(scheduleContext, rate, 0, forever, func(index int, scheduledTime time.Time) {
-			kind := incidentKinds[index%len(incidentKinds)]
-			search := r.newIncidentSearch(kind, index/len(incidentKinds))
-			r.measureSearch(ctx, r.newOperation(kind, search.Tenant, scheduledTime), search)
+			r.measureIncidentSearch(ctx, incidentKinds[index%len(incidentKinds)], index/len(incidentKinds), scheduledTime)
+		})
+	})
+	searches.Go(func() {
+		rate := r.Searches.IncidentsPerSecond / newFilterPeriod
+		r.runSchedule(scheduleContext, rate, time.Duration(float64(time.Second)/rate/2), forever, func(index int, scheduledTime time.Time) {
+			r.measureIncidentSearch(ctx, operationNewFilter, index, scheduledTime)
 		})
 	})
 	for wait.Sleep(scheduleContext, historySyncInterval) {
@@ -48,6 +56,15 @@ func (r *run) runIncidentSearches(scheduleContext, ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// measureIncidentSearch counts the latency from the moment when the search is chosen, which scans the history. That hides no
+// delay of the servers, since the schedule waits for no answer.
+func (r *run) measureIncidentSearch(ctx context.Context, kind string, index int, scheduledTime time.Time) {
+	search := r.newIncidentSearch(kind, index)
+	o := r.newOperation(kind, search.Tenant, time.Now())
+	o.lag = o.scheduledTime.Sub(scheduledTime)
+	r.measureSearch(ctx, o, search)
 }
 
 // newServiceSearch returns a search for the newest lines of one service in incidentRange.
@@ -70,8 +87,15 @@ func (r *run) newIncidentSearch(kind string, index int) checker.Search {
 	search := r.newServiceSearch(checker.IncidentTenant, service)
 	search.CoversAllGenerators = true
 	switch kind {
-	case operationCommon, operationFilter:
+	case operationCommon:
+		// The offset alternates the new texts between the services with and without hot streams.
+		if search.Filter = r.drawCommonFilter(); index%newTextPeriod == index/newTextPeriod%2 {
+			search.Filter = r.drawNewCommonFilter()
+		}
+	case operationFilter:
 		search.Filter = r.drawCommonFilter()
+	case operationNewFilter:
+		search.Filter = r.drawNewCommonFilter()
 	case operationRare:
 		search.Filter = r.drawUnusedFilter(search, workload.Line.HasOrderID, r.load.NewOrderFilter)
 	case operationTrace:
@@ -79,7 +103,7 @@ func (r *run) newIncidentSearch(kind string, index int) checker.Search {
 	case operationAbsent:
 		search.Filter = r.drawAbsentFilter()
 	}
-	if kind == operationHistogram || kind == operationFilter {
+	if kind == operationHistogram || kind == operationFilter || kind == operationNewFilter {
 		return toHistogram(search)
 	}
 	return search
@@ -99,6 +123,14 @@ func (r *run) drawCommonFilter() workload.Filter {
 		return workload.SubstringFilter
 	}
 	return workload.CommonFilters[rand.IntN(len(workload.CommonFilters))]
+}
+
+// drawNewCommonFilter returns a text that no search of the last half hour had, at the default rates.
+func (r *run) drawNewCommonFilter() workload.Filter {
+	if r.load.Content == workload.ContentRegular {
+		return workload.SubstringFilter
+	}
+	return r.newCommonFilters[int(r.newTextCount.Add(1))%len(r.newCommonFilters)]
 }
 
 func (r *run) drawAbsentFilter() workload.Filter {
@@ -124,10 +156,10 @@ func (r *run) drawUnusedFilter(search checker.Search, hasID func(workload.Line) 
 
 // runOtherSearches alternates the common text and the histogram over the other tenants, until scheduleContext ends.
 func (r *run) runOtherSearches(scheduleContext, ctx context.Context) {
-	if r.load.TenantCount == 1 {
+	if r.load.TenantCount == 1 || !r.load.IsSender() {
 		return
 	}
-	rate := r.Searches.OthersPerSecond / float64(r.load.GeneratorCount)
+	rate := r.Searches.OthersPerSecond / float64(r.load.GetSenderCount())
 	r.runSchedule(scheduleContext, rate, 0, forever, func(index int, scheduledTime time.Time) {
 		tenant := 1 + rand.IntN(r.load.TenantCount-1)
 		search := r.newServiceSearch(tenant, rand.IntN(r.load.GetServiceCount(tenant)))

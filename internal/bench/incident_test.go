@@ -55,6 +55,28 @@ func TestIncidentTextsNeverRepeatAndHaveTheirStatedFrequency(t *testing.T) {
 	}
 }
 
+func TestNewCommonTextsDoNotRepeatWithinHalfAnHour(t *testing.T) {
+	r, _ := newRunAfterBurst(t, 200, time.Second)
+	isUsed, hotCount := map[string]bool{}, 0
+	for _, filter := range workload.CommonFilters {
+		isUsed[filter.LogQL] = true
+	}
+	const seconds = 1800
+	for kind, searchCount := range map[string]int{operationCommon: seconds, operationNewFilter: seconds / newFilterPeriod} {
+		for index := range searchCount {
+			search := r.newIncidentSearch(kind, index)
+			if !isUsed[search.Filter.LogQL] && search.Service < workload.HotServiceCount {
+				hotCount++
+			}
+			isUsed[search.Filter.LogQL] = true
+		}
+	}
+	expected := seconds/newTextPeriod + seconds/newFilterPeriod
+	if newCount := len(isUsed) - len(workload.CommonFilters); newCount != expected || hotCount != expected/2 {
+		t.Errorf("%d texts were new, %d of them on hot services; expected %d and half", newCount, hotCount, expected)
+	}
+}
+
 // BenchmarkCheckIncidentSearch measures the choice of a search and the check of an empty answer, after 20 minutes of a
 // burst at the test scale. The check of a log search ends at the first missing line.
 func BenchmarkCheckIncidentSearch(b *testing.B) {

@@ -13,18 +13,17 @@ import (
 	"ringlog/internal/wait"
 )
 
-const (
-	// maxInFlight bounds the pending operations of one schedule. Operations beyond it are sent late, which their
-	// latency shows.
-	maxInFlight = 4096
-	// forever is the length of a schedule that ends with its context.
-	forever = time.Duration(math.MaxInt64)
-)
+// forever is the length of a schedule that ends with its context.
+const forever = time.Duration(math.MaxInt64)
 
 // runLoad sends the pushes, with the searches and faults that accompany them.
 func (r *run) runLoad(ctx context.Context) error {
 	wait.SleepUntil(ctx, r.Load.StartTime)
+	r.createAgents()
+	r.mutex.Lock()
 	r.startTime = time.Now()
+	r.report.StartTime = r.startTime
+	r.mutex.Unlock()
 	r.firstTimestamp = cmp.Or(r.firstTimestamp, r.toTimestamp(r.startTime)-r.load.GetPushSpan())
 	r.probes.lastTimes = make([]time.Time, r.load.TenantCount)
 
@@ -88,22 +87,18 @@ func (r *run) recordWindows(scheduleContext, ctx context.Context) {
 }
 
 // runSchedule calls execute concurrently, rate times a second, from start to end after the start of the load, or
-// until ctx ends. It returns when all calls have returned. The schedules of different generators interleave.
+// until ctx ends. No call delays another, and it returns when all have returned. The schedules of different generators interleave.
 func (r *run) runSchedule(ctx context.Context, rate float64, start, end time.Duration, execute func(index int, scheduledTime time.Time)) {
-	var group errgroup.Group
-	group.SetLimit(maxInFlight)
-	phase := float64(r.load.GeneratorIndex) / float64(r.load.GeneratorCount)
+	var group sync.WaitGroup
+	phase := float64(r.load.GeneratorIndex%r.load.GetSenderCount()) / float64(r.load.GetSenderCount())
 	for index := 0; rate > 0; index++ {
 		offset := start + time.Duration((float64(index)+phase)/rate*float64(time.Second))
 		if offset >= end || !wait.SleepUntil(ctx, r.startTime.Add(offset)) {
 			break
 		}
-		group.Go(func() error {
-			execute(index, r.startTime.Add(offset))
-			return nil
-		})
+		group.Go(func() { execute(index, r.startTime.Add(offset)) })
 	}
-	_ = group.Wait() // no call fails
+	group.Wait()
 }
 
 // getNoiseEnd returns the time after the start of the load at which the noise ends, at the latest loadDuration.
@@ -127,7 +122,7 @@ func (r *run) runOpenLoop(ctx context.Context) {
 	startFlow := func(flow int, start, end time.Duration) {
 		flows.Go(func() {
 			r.runSchedule(ctx, r.getPushRate(flow), start, end,
-				func(index int, scheduledTime time.Time) { r.sendScheduledPush(ctx, flow, index, scheduledTime) })
+				func(index int, scheduledTime time.Time) { r.sendAgentPush(ctx, flow, index, scheduledTime) })
 		})
 	}
 	startFlow(ordinaryFlow, 0, r.getOpenLoopDuration())
@@ -147,7 +142,8 @@ func (r *run) runClosedLoop(ctx context.Context) {
 				if index*r.load.LinesPerPush >= lineCount {
 					return
 				}
-				r.sendScheduledPush(ctx, ordinaryFlow, index, time.Now())
+				push, _ := r.newPush(ordinaryFlow, index, time.Now())
+				r.sendProbedPush(ctx, r.newOperation(operationPush, push.Tenant, time.Now()), push)
 			}
 		})
 	}

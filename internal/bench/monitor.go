@@ -107,6 +107,12 @@ func newMonitor(local *localServers, servers map[string]*client.Client) *monitor
 		peakRSS: map[string]int64{}, storedBytes: map[string]int64{}}
 }
 
+func (m *monitor) getMissingSamples() map[string]string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.missingSamples)
+}
+
 // usage is the state of the servers at one time. Its counters only increase.
 type usage struct {
 	cpuSeconds  map[string]float64 // by name

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/status"
+	"ringlog/internal/wait"
 )
 
 const (
@@ -17,6 +18,10 @@ const (
 	searchAttemptTimeout = 70 * time.Second
 	// maxExampleCount bounds the violations whose text a report keeps.
 	maxExampleCount = 10
+	// In a cluster of over maxReportedNodeCount nodes, those without a fault share the CellKey.Node otherNodesIndex. A cell
+	// for each node and window would make the report of each generator tens of megabytes.
+	maxReportedNodeCount = 32
+	otherNodesIndex      = -2
 )
 
 // operation is one push or search, which is retried through successive nodes.
@@ -30,13 +35,18 @@ type operation struct {
 	// reportedNode is CellKey.Node.
 	reportedNode   int
 	attemptTimeout time.Duration
+	// policy has the backoff, and optionally a ShouldRetry. No attempt begins after retryDeadline, unless that is zero.
+	policy        client.RetryPolicy
+	retryDeadline time.Time
 
+	// lag is the time by which the generator itself delayed the first attempt.
+	lag      time.Duration
 	outcome  Outcomes
 	lastNode int
 	endTime  time.Time
 	// lastAttemptTime is the start of the last attempt.
 	lastAttemptTime time.Time
-	// refusalLatency has the expected refusals that did not end the operation.
+	// refusalLatency has the duration of each attempt that got an expected refusal.
 	refusalLatency Histogram
 }
 
@@ -47,23 +57,39 @@ func (r *run) newOperation(kind string, tenant int, scheduledTime time.Time) *op
 }
 
 func (r *run) getCellKey(o *operation, eventTime time.Time) CellKey {
-	return CellKey{o.kind, r.groups[o.tenant], int(eventTime.Sub(r.startTime) / r.Window), o.reportedNode}
+	key := CellKey{o.kind, r.groups[o.tenant], int(eventTime.Sub(r.startTime) / r.Window), o.reportedNode}
+	if len(r.nodes) > maxReportedNodeCount && !r.isFaulty(key.Node) {
+		key.Node = otherNodesIndex
+	}
+	return key
 }
 
-// isExpectedRefusal reports whether err is a correct answer to o. Retries of those would raise the offered rate without bound.
-func (r *run) isExpectedRefusal(o *operation, err error) bool {
+// mayBeRefused reports whether o exceeds what the servers must accept.
+func (r *run) mayBeRefused(o *operation) bool {
 	key := r.getCellKey(o, o.scheduledTime)
-	return status.GetCode(err) == status.RateLimited &&
-		(r.expectsRefusals(o.kind, key.Group) || r.isOverloaded(key) && o.scheduledTime.Sub(r.startTime) < r.getOpenLoopDuration())
+	return r.expectsRefusals(o.kind, key.Group) || r.isOverloaded(key) && o.scheduledTime.Sub(r.startTime) < r.getOpenLoopDuration()
+}
+
+// isExpectedRefusal reports whether err is a correct answer to o.
+func (r *run) isExpectedRefusal(o *operation, err error) bool {
+	return status.GetCode(err) == status.RateLimited && r.mayBeRefused(o)
 }
 
 // executeOperation calls send with one node after another until it succeeds or may not be retried.
 func (r *run) executeOperation(ctx context.Context, o *operation, send func(context.Context, *client.Client) error) error {
+	policy := o.policy
+	policy.Timeout, policy.AttemptTimeout = r.Load.RetryTimeout, o.attemptTimeout
+	if !o.retryDeadline.IsZero() {
+		policy.Timeout = min(policy.Timeout, time.Until(o.retryDeadline))
+	}
 	// Unlike RetryPolicy.Timeout, the retry timeout of a benchmark includes the first attempt.
-	deadline := time.Now().Add(r.Load.RetryTimeout)
-	policy := client.RetryPolicy{Timeout: r.Load.RetryTimeout, AttemptTimeout: o.attemptTimeout, ShouldRetry: func(err error) bool {
-		return time.Now().Before(deadline) && !r.isExpectedRefusal(o, err)
-	}}
+	deadline := time.Now().Add(policy.Timeout)
+	// With the short default backoff, retries of expected refusals would raise the offered rate without bound.
+	retriesRefusals := policy.Backoff != wait.Backoff{}
+	policy.ShouldRetry = func(err error) bool {
+		return time.Now().Before(deadline) && (retriesRefusals || !r.isExpectedRefusal(o, err)) &&
+			(o.policy.ShouldRetry == nil || o.policy.ShouldRetry(err))
+	}
 	o.lastNode = o.firstNode
 	err := policy.Do(ctx, func(attemptContext context.Context, attemptIndex int) error {
 		if attemptIndex > 0 {
@@ -93,6 +119,10 @@ func (r *run) recordFailedAttempt(o *operation, err error) {
 	switch code {
 	case status.RateLimited:
 		o.outcome.Refusals++
+		if r.mayBeRefused(o) {
+			o.outcome.ExpectedRefusals++
+			o.refusalLatency.addSample(time.Since(o.lastAttemptTime))
+		}
 	case status.Unavailable:
 		o.outcome.Unavailable++
 	default:
@@ -110,6 +140,15 @@ func (r *run) recordFailedAttempt(o *operation, err error) {
 	}
 }
 
+// recordDroppedPush adds o, which was never sent, to the report as a failure.
+func (r *run) recordDroppedPush(o *operation) {
+	o.outcome = Outcomes{Failed: 1, Dropped: 1}
+	if r.mayBeRefused(o) {
+		o.outcome.ExpectedFailures = 1
+	}
+	r.recordOperation(o, Volume{})
+}
+
 // recordOperation adds the finished o to the report. Acknowledged lines count in the window of the acknowledgement,
 // so that a backlog does not show as goodput; everything else counts in the window of the scheduled time.
 func (r *run) recordOperation(o *operation, acknowledged Volume) {
@@ -124,15 +163,16 @@ func (r *run) recordOperation(o *operation, acknowledged Volume) {
 	}
 	cell := getCell(o.scheduledTime)
 	cell.addOutcomes(o.outcome)
-	if o.refusalLatency.Max > 0 {
+	if o.lag > 0 {
+		cell.Lag.addSample(o.lag)
+	}
+	if o.refusalLatency.Max > 0 && r.isScenario() {
 		cell.RefusalLatency.addHistogram(o.refusalLatency)
 	}
 	switch {
 	case o.outcome.Succeeded > 0:
 		cell.Latency.addSample(o.endTime.Sub(o.scheduledTime))
-	case o.outcome.ExpectedFailures > 0 && r.isScenario():
-		cell.RefusalLatency.addSample(o.endTime.Sub(o.lastAttemptTime))
-	default:
+	case o.outcome.ExpectedFailures == 0 || !r.isScenario():
 		cell.Latency.addSample(forever)
 	}
 	if acknowledged.Lines > 0 {

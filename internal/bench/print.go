@@ -79,7 +79,7 @@ func formatCount(count float64) string { return humanize.Comma(int64(math.Round(
 
 // printOperations prints the sums of cells by getKey. division is "window", "node" or "".
 func (r *Report) printOperations(table io.Writer, options PrintOptions, cells []Cell, division string, getKey func(CellKey) CellKey) {
-	fmt.Fprintf(table, "operation\ttenants\t%s\tok\tfailed\t429\t503\terrors\tp50 ms\tp90 ms\tp99 ms\tmax ms\tgoodput\n", division)
+	fmt.Fprintf(table, "operation\ttenants\t%s\tok\tfailed\tdropped\t429\t503\terrors\tp50 ms\tp90 ms\tp99 ms\tmax ms\tlag p99 ms\tgoodput\n", division)
 	for _, cell := range aggregateCells(cells, getKey) {
 		part, seconds := "", r.getSelectedSeconds(options)
 		switch start := time.Duration(cell.Window) * r.Config.Window; division {
@@ -90,7 +90,9 @@ func (r *Report) printOperations(table io.Writer, options PrintOptions, cells []
 				seconds = 0 // the remainder after the last window is too short for a rate
 			}
 		case "node":
-			part = strconv.Itoa(cell.Node)
+			if part = strconv.Itoa(cell.Node); cell.Node == otherNodesIndex {
+				part = "others"
+			}
 		}
 		goodput := ""
 		if cell.Operation == operationPush && cell.Lines > 0 && seconds > 0 {
@@ -99,12 +101,12 @@ func (r *Report) printOperations(table io.Writer, options PrintOptions, cells []
 				goodput += fmt.Sprintf(", %.2fx baseline", float64(cell.RawBytes)/seconds/r.BurstBaseline)
 			}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t", cell.Operation, cell.Group, part,
-			cell.Succeeded, cell.Failed, cell.Refusals, cell.Unavailable, cell.Errors)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t", cell.Operation, cell.Group, part,
+			cell.Succeeded, cell.Failed, cell.Dropped, cell.Refusals, cell.Unavailable, cell.Errors)
 		for _, percent := range []float64{50, 90, 99, 100} {
 			fmt.Fprint(table, formatMilliseconds(cell.Latency.GetPercentile(percent)), "\t")
 		}
-		fmt.Fprintln(table, goodput)
+		fmt.Fprintf(table, "%s\t%s\n", formatMilliseconds(cell.Lag.GetPercentile(99)), goodput)
 	}
 	fmt.Fprintln(table)
 }

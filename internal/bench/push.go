@@ -39,7 +39,10 @@ const maxBurstMultiple = 10
 
 // getPushRate returns the pushes per second of flow in an open loop, for this generator.
 func (r *run) getPushRate(flow int) float64 {
-	rate := r.Load.LinesPerSecond / float64(r.load.LinesPerPush*r.load.GeneratorCount)
+	if !r.load.IsSender() {
+		return 0
+	}
+	rate := r.Load.LinesPerSecond / float64(r.load.LinesPerPush*r.load.GetSenderCount())
 	if flow == ordinaryFlow {
 		return rate
 	}
@@ -128,14 +131,32 @@ func (r *run) generatePastPushes(firstTime time.Time, duration time.Duration) it
 	}
 }
 
-// sendScheduledPush sends the push with index in flow, and starts its probe and its resend.
-func (r *run) sendScheduledPush(ctx context.Context, flow, index int, scheduledTime time.Time) {
-	push, resendDelay := r.newPush(flow, r.preloadedCounts[flow]+index, scheduledTime)
-	o := r.newOperation(operationPush, push.Tenant, scheduledTime)
+// sendProbedPush sends push for the first time, and starts its freshness probe if one is due.
+func (r *run) sendProbedPush(ctx context.Context, o *operation, push workload.Push) (isAcknowledged bool) {
 	if r.sendNewPush(ctx, o, push) != nil {
-		return
+		return false
 	}
 	r.startProbe(ctx, push, o)
+	return true
+}
+
+// sendAgentPush sends the push of an open loop with index in flow, unless it is dropped, and starts its resend.
+func (r *run) sendAgentPush(ctx context.Context, flow, index int, scheduledTime time.Time) {
+	push, resendDelay := r.newPush(flow, r.preloadedCounts[flow]+index, scheduledTime)
+	o := r.newOperation(operationPush, push.Tenant, scheduledTime)
+	o.lag, o.retryDeadline, o.policy = time.Since(scheduledTime), r.getDrainDeadline(), agentPolicies[r.Load.Agents.Backoff]
+	queued, isDropped := r.assignAgent(ctx, push.Tenant, o.retryDeadline)
+	defer queued.releasePermit()
+	o.policy.ShouldRetry = func(error) bool { return queued.acquirePermit(ctx, o.retryDeadline) }
+	pendingCount := r.getPendingPushCount(push.Tenant)
+	defer pendingCount.Add(-1)
+	if pendingCount.Add(1) > maxPendingPushes || isDropped {
+		r.recordDroppedPush(o)
+		return
+	}
+	if !r.sendProbedPush(ctx, o, push) {
+		return
+	}
 	resendTime := o.endTime.Add(resendDelay)
 	if resendDelay == 0 || resendTime.Sub(r.startTime) >= r.getOpenLoopDuration() {
 		return
@@ -143,6 +164,7 @@ func (r *run) sendScheduledPush(ctx context.Context, flow, index int, scheduledT
 	r.followUps.Go(func() {
 		if wait.SleepUntil(ctx, resendTime) {
 			o := r.newOperation(operationResend, push.Tenant, resendTime)
+			o.retryDeadline, o.policy = r.getDrainDeadline(), agentPolicies[r.Load.Agents.Backoff]
 			_, _ = r.sendPush(ctx, o, push) // a failure is in the record
 			r.recordOperation(o, Volume{})
 		}
@@ -151,7 +173,9 @@ func (r *run) sendScheduledPush(ctx context.Context, flow, index int, scheduledT
 
 // sendPush sends push as the operation o until it is acknowledged or fails.
 func (r *run) sendPush(ctx context.Context, o *operation, push workload.Push) (Volume, error) {
+	encodingStart := time.Now()
 	request, rawBytes := r.load.NewRequest(push)
+	o.lag += time.Since(encodingStart)
 	o.attemptTimeout = r.Load.AttemptTimeout
 	err := r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) error {
 		return r.system.sendPush(ctx, node, push.Tenant, request)

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const reportVersion = 2
+const reportVersion = 3
 
 // The kinds of operation during the load.
 const (
@@ -26,6 +26,7 @@ const (
 	operationTrace      = "incident trace"
 	operationHistogram  = "incident histogram"
 	operationFilter     = "incident filter"
+	operationNewFilter  = "incident new filter"
 	operationOther      = "other search"
 	operationHeavyQuery = "heavy query"
 )
@@ -46,6 +47,9 @@ type Report struct {
 	GeneratorIndexes []int         `json:"generator_indexes"`
 	LoadDuration     time.Duration `json:"load_duration"`
 	Cells            []Cell        `json:"cells"`
+	// StartTime is the start of the load, to which the windows are relative.
+	StartTime  time.Time          `json:"start_time"`
+	Generators []GeneratorSummary `json:"generators"`
 	// BurstBaseline is the sum of the baselines of the bursting tenants, in bytes per second.
 	BurstBaseline float64 `json:"burst_baseline"`
 
@@ -61,6 +65,16 @@ type Report struct {
 
 	// Only generator 0 measures the servers.
 	ServerMeasurements
+}
+
+// GeneratorSummary holds the times of one generator.
+type GeneratorSummary struct {
+	Index int `json:"index"`
+	// LoadDuration lasts until its last push had ended, and CountDuration is that of its last verification, or 0.
+	LoadDuration  time.Duration `json:"load_duration"`
+	CountDuration time.Duration `json:"count_duration"`
+	// LagP99 is the 99th percentile of Cell.Lag over all its pushes.
+	LagP99 time.Duration `json:"lag_p99"`
 }
 
 // ServerMeasurements holds what was measured on the servers. Maps are by server name.
@@ -140,7 +154,11 @@ type Outcomes struct {
 	Refusals    int64 `json:"refusals,omitempty"`
 	Unavailable int64 `json:"unavailable,omitempty"`
 	Errors      int64 `json:"errors,omitempty"`
-	// ExpectedFailures is the part of Failed that ended with a refusal that the run allows.
+	// Dropped is the part of Failed that was never sent, because too many pushes were pending or queued.
+	Dropped int64 `json:"dropped,omitempty"`
+	// ExpectedRefusals is the part of Refusals that the run allows. ExpectedFailures is the part of Failed that ended with
+	// one, or was dropped in its place.
+	ExpectedRefusals int64 `json:"expected_refusals,omitempty"`
 	ExpectedFailures int64 `json:"expected_failures,omitempty"`
 }
 
@@ -156,13 +174,16 @@ type Cell struct {
 	Outcomes
 	Volume
 	Latency Histogram `json:"latency"`
-	// RefusalLatency takes the place of Latency for the expected failures of a scenario.
+	// Lag is the delay of the first attempts that the generator caused. The latency of a push includes it.
+	Lag Histogram `json:"lag,omitzero"`
+	// RefusalLatency has the expected refusals of a scenario, whose expected failures have no Latency.
 	RefusalLatency Histogram `json:"refusal_latency,omitzero"`
 }
 
 func (o *Outcomes) addOutcomes(other Outcomes) {
 	*o = Outcomes{o.Succeeded + other.Succeeded, o.Failed + other.Failed, o.Refusals + other.Refusals,
-		o.Unavailable + other.Unavailable, o.Errors + other.Errors, o.ExpectedFailures + other.ExpectedFailures}
+		o.Unavailable + other.Unavailable, o.Errors + other.Errors, o.Dropped + other.Dropped,
+		o.ExpectedRefusals + other.ExpectedRefusals, o.ExpectedFailures + other.ExpectedFailures}
 }
 
 func (v *Volume) addVolume(other Volume) {
@@ -180,9 +201,16 @@ func aggregateCells(cells []Cell, getKey func(CellKey) CellKey) []Cell {
 		sums[key].addOutcomes(cell.Outcomes)
 		sums[key].addVolume(cell.Volume)
 		sums[key].Latency.addHistogram(cell.Latency)
+		sums[key].Lag.addHistogram(cell.Lag)
 		sums[key].RefusalLatency.addHistogram(cell.RefusalLatency)
 	}
 	return sortCells(sums)
+}
+
+// sumCells adds up the cells whose keys isSelected accepts.
+func sumCells(cells []Cell, isSelected func(CellKey) bool) Cell {
+	selected := slices.DeleteFunc(slices.Clone(cells), func(cell Cell) bool { return !isSelected(cell.CellKey) })
+	return append(aggregateCells(selected, func(CellKey) CellKey { return CellKey{} }), Cell{})[0]
 }
 
 func sortCells(cellsByKey map[CellKey]*Cell) []Cell {
@@ -233,7 +261,7 @@ func ReadReport(path string) (*Report, error) {
 // MergeReports combines the reports of different generators of one run. reports must not be empty.
 func MergeReports(reports []*Report) (*Report, error) {
 	merged := &Report{Version: reportVersion, Config: reports[0].Config, BurstBaseline: reports[0].BurstBaseline,
-		FirstErrors: map[string]string{}}
+		StartTime: reports[0].StartTime, FirstErrors: map[string]string{}}
 	for _, report := range reports {
 		for _, index := range report.GeneratorIndexes {
 			if slices.Contains(merged.GeneratorIndexes, index) {
@@ -244,6 +272,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 			}
 		}
 		merged.LoadDuration = max(merged.LoadDuration, report.LoadDuration)
+		merged.Generators = append(merged.Generators, report.Generators...)
 		merged.Cells = append(merged.Cells, report.Cells...)
 		merged.CheckedAnswerCount += report.CheckedAnswerCount
 		merged.ViolationCount += report.ViolationCount

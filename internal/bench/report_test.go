@@ -63,7 +63,7 @@ func TestMergedReportsGiveTotals(t *testing.T) {
 		t.Fatal(err)
 	}
 	text := formatReport(t, merged, PrintOptions{ExcludedNodes: []int{1}})
-	for _, expected := range []string{"push quiet 1 0 0 0 0 10.0 10.0 10.0 10.0 100 lines/s", "1000 lines per CPU-second, 2.0 raw MB per CPU-second",
+	for _, expected := range []string{"push quiet 1 0 0 0 0 0 10.0 10.0 10.0 10.0 0.0 100 lines/s", "1000 lines per CPU-second, 2.0 raw MB per CPU-second",
 		"nodes only 750.0 µs per line", "6 requests; 1000.0 bytes written and 500.0 read per line, 3.00 times", "between zones 400.0 bytes",
 		"500.0 stored bytes per line, 0.250 of raw", "1.010 copies per entry", "1 violations in 10 answers"} {
 		if !strings.Contains(text, expected) {

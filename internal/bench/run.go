@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -16,6 +17,9 @@ import (
 	"ringlog/internal/client"
 	"ringlog/internal/model"
 )
+
+// interruptTimeout bounds the time from the cancellation of a run until its report.
+const interruptTimeout = 5 * time.Second
 
 // run is the state of one execution of a Config.
 type run struct {
@@ -43,6 +47,12 @@ type run struct {
 	preloadedCounts [flowCount]int
 	usedFilters     sync.Map // the set of the LogQL of the rare and trace searches
 	absentTextCount atomic.Int64
+	newTextCount    atomic.Int64
+	// newCommonFilters has the texts that newTextCount selects.
+	newCommonFilters []workload.Filter
+	// agents, by tenant, is nil unless AgentConfig.QueueLength applies.
+	agents                                       []tenantAgents
+	pendingBurstPushCount, pendingOtherPushCount atomic.Int64
 	// peers are all other generators for generator 0, and generator 0 for the others.
 	peers        []*peer
 	barrierPhase atomic.Int64
@@ -54,7 +64,8 @@ type run struct {
 	cells  map[CellKey]*Cell
 }
 
-// Run executes config. An error after the servers have started is in the Failures of the report.
+// Run executes config. An error after the servers have started is in the Failures of the report, unless it is one of
+// writing the report.
 func Run(ctx context.Context, config Config) (*Report, error) {
 	r, err := newRun(config)
 	if err != nil {
@@ -78,13 +89,56 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer stopServing()
-	err = r.runStages(ctx)
-	r.report.MissingSamples = r.monitor.missingSamples
-	r.report.Cells = sortCells(r.cells)
-	if err != nil {
-		r.report.Failures = []string{fmt.Sprintf("generator %d: %v", r.load.GeneratorIndex, err)}
+	return r.saveReport(r.runUntilInterrupted(ctx))
+}
+
+// runUntilInterrupted is runStages, but returns at most interruptTimeout after ctx has ended. The checks of many large
+// answers can take longer, and do not watch ctx.
+func (r *run) runUntilInterrupted(ctx context.Context) error {
+	result := make(chan error, 1)
+	go func() { result <- r.runStages(ctx) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
 	}
-	return r.report, nil
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(interruptTimeout):
+		return ctx.Err()
+	}
+}
+
+// saveReport returns a copy of the results so far, with failure unless that is nil, and writes it to ReportPath.
+func (r *run) saveReport(failure error) (*Report, error) {
+	r.mutex.Lock()
+	report := *r.report
+	report.FirstErrors = maps.Clone(report.FirstErrors)
+	report.Cells = aggregateCells(sortCells(r.cells), func(key CellKey) CellKey { return key })
+	r.mutex.Unlock()
+	report.MissingSamples = r.monitor.getMissingSamples()
+	if failure != nil {
+		report.Failures = []string{fmt.Sprintf("generator %d: %v", r.load.GeneratorIndex, failure)}
+	}
+	if report.LoadDuration == 0 && !report.StartTime.IsZero() {
+		report.LoadDuration = time.Since(report.StartTime)
+	}
+	report.Generators = []GeneratorSummary{report.summarizeGenerator()}
+	if r.ReportPath == "" {
+		return &report, nil
+	}
+	return &report, report.WriteFile(r.ReportPath)
+}
+
+// summarizeGenerator requires the report of a single generator.
+func (r *Report) summarizeGenerator() GeneratorSummary {
+	summary := GeneratorSummary{Index: r.GeneratorIndexes[0], LoadDuration: r.LoadDuration,
+		LagP99: sumCells(r.Cells, func(key CellKey) bool { return key.Operation == operationPush }).Lag.GetPercentile(99)}
+	if count := len(r.Verifications); count > 0 {
+		summary.CountDuration = r.Verifications[count-1].Duration
+	}
+	return summary
 }
 
 func newRun(config Config) (*run, error) {
@@ -96,6 +150,7 @@ func newRun(config Config) (*run, error) {
 		return nil, err
 	}
 	r := &run{Config: config, load: load, history: checker.NewHistory(load), cells: map[CellKey]*Cell{},
+		newCommonFilters: workload.NewCommonFilters(load.Seed),
 		report: &Report{Version: reportVersion, Config: config, GeneratorIndexes: []int{load.GeneratorIndex},
 			FirstErrors: map[string]string{}}}
 	urls := config.Target.URLs

@@ -52,9 +52,15 @@ func TestScenarioChecksTheTargetsInEachMinute(t *testing.T) {
 	} {
 		expectProblem(t, newScenarioConfig(), []Cell{fastPushes, newCell(key, 1, 6*time.Second)}, expected)
 	}
-	for window, expected := range map[int]string{6: "", 7: "refused within 10x"} {
+	for _, window := range []int{6, 7} {
 		refusal := Cell{CellKey: CellKey{operationPush, groupBurst, window, 1}, Outcomes: Outcomes{Refusals: 1}}
-		expectProblem(t, newScenarioConfig(), []Cell{refusal}, expected)
+		expectProblem(t, newScenarioConfig(), []Cell{refusal}, "refused within 10x")
+	}
+	for latency, expected := range map[time.Duration]string{30 * time.Second: "", 31 * time.Second: "in the grace time from 1m0s"} {
+		expectProblem(t, newScenarioConfig(), []Cell{newCell(CellKey{operationFreshness, groupQuiet, 6, 2}, 1, latency)}, expected)
+	}
+	for latency, expected := range map[time.Duration]string{3 * time.Second: "", 4 * time.Second: "the limit is 3s"} {
+		expectProblem(t, newScenarioConfig(), []Cell{newCell(CellKey{operationNewFilter, groupBurst, 7, 0}, 1, latency)}, expected)
 	}
 }
 
@@ -67,7 +73,7 @@ func TestOverloadMayOnlyRefuseTheBurstQuickly(t *testing.T) {
 			Cell{CellKey: CellKey{operationPush, groupBurst, window, 0}, Volume: Volume{Lines: 100}})
 	}
 	newRefusal := func(latency time.Duration) Cell {
-		cell := Cell{CellKey: CellKey{operationPush, groupBurst, 3, 1}, Outcomes: Outcomes{Failed: 1, Refusals: 1, ExpectedFailures: 1}}
+		cell := Cell{CellKey: CellKey{operationPush, groupBurst, 3, 1}, Outcomes: Outcomes{Failed: 1, Refusals: 1, ExpectedRefusals: 1, ExpectedFailures: 1}}
 		cell.RefusalLatency.addSample(latency)
 		return cell
 	}

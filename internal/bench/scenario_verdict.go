@@ -60,16 +60,6 @@ func (c *Config) isInGrace(window int) bool {
 	})
 }
 
-// countGraceRefusals returns the refusals of the operations of total that began in the grace time of a fault.
-func (r *Report) countGraceRefusals(total CellKey) (count int64) {
-	for _, cell := range r.Cells {
-		if cell.Operation == total.Operation && cell.Group == total.Group && r.Config.isInGrace(cell.Window) {
-			count += cell.Refusals - cell.ExpectedFailures
-		}
-	}
-	return count
-}
-
 // listLateRefusals checks the expected refusals of each kind of operation.
 func (r *Report) listLateRefusals() (problems []string) {
 	for _, cell := range aggregateCells(r.Cells, func(key CellKey) CellKey { return CellKey{Operation: key.Operation} }) {

@@ -33,7 +33,7 @@ func (r *run) newSearchUntilNow(tenant int) checker.Search {
 func (r *run) runReaders(scheduleContext, ctx context.Context) {
 	r.runSchedule(scheduleContext, r.Searches.ReadsPerSecond, 0, forever, func(index int, scheduledTime time.Time) {
 		acknowledgedCount := int(r.history.GetMark())
-		if acknowledgedCount == 0 {
+		if acknowledgedCount == 0 || !r.load.IsSender() {
 			return
 		}
 		push := r.history.GetAcknowledgedPush(rand.IntN(acknowledgedCount))

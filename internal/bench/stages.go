@@ -59,6 +59,9 @@ func (r *run) runStages(ctx context.Context) (err error) {
 		if final, err = r.runStage(ctx, stage, final); err != nil {
 			return fmt.Errorf("%s: %w", stage.name, err)
 		}
+		if _, err := r.saveReport(fmt.Errorf("the run has not continued after the stage %s", stage.name)); err != nil {
+			return err
+		}
 	}
 	if !r.isCoordinator() {
 		return nil
@@ -94,6 +97,8 @@ func (r *run) runStage(ctx context.Context, s stage, previous usage) (current us
 			r.monitor.waitUntilIdle(ctx)
 		}
 		current = r.monitor.takeSample(ctx)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
 		r.report.Stages = append(r.report.Stages, Stage{s.name, duration, current.getCPUSince(previous), subtractValues(current.counters, previous.counters)})
 		r.report.PeakRSS = current.peakRSS
 		return nil

@@ -13,6 +13,8 @@ const (
 
 	maxFreshness         = 5 * time.Second
 	maxFailoverFreshness = 30 * time.Second
+	// maxCountDuration bounds a verification with Config.VerifiesTotals.
+	maxCountDuration = 2 * time.Minute
 )
 
 // p99Targets holds the limit on the 99th percentile of the latency of each kind of operation in an open loop.
@@ -24,6 +26,7 @@ var p99Targets = map[string]time.Duration{
 	operationAbsent:    time.Second,
 	operationTrace:     time.Second,
 	operationFilter:    time.Second,
+	operationNewFilter: 3 * time.Second,
 	operationOther:     500 * time.Millisecond,
 }
 
@@ -38,20 +41,18 @@ func (r *Report) ListProblems() []string {
 	}
 	totals := aggregateCells(r.Cells, func(key CellKey) CellKey { return CellKey{Operation: key.Operation, Group: key.Group} })
 	for _, cell := range totals {
-		expectedCount := cell.ExpectedFailures
-		if r.Config.expectsRefusals(cell.Operation, cell.Group) {
-			expectedCount = cell.Refusals // each ended its operation
-		}
-		refusalCount := cell.Refusals - expectedCount - r.countGraceRefusals(cell.CellKey)
+		refusalCount := cell.Refusals - cell.ExpectedRefusals
 		if cell.Operation == operationPush && refusalCount > 0 && r.Config.checksTargets() {
 			problems = append(problems, fmt.Sprintf("%d pushes of %s tenants were refused within %dx", refusalCount, cell.Group, maxBurstMultiple))
 		}
-		if failedCount := cell.Failed - expectedCount; failedCount > 0 {
+		if failedCount := cell.Failed - cell.ExpectedFailures; failedCount > 0 {
 			problems = append(problems, fmt.Sprintf("%s: %d operations of %s tenants failed", cell.Operation, failedCount, cell.Group))
 		}
 	}
 	if r.Config.checksTargets() {
 		problems = append(problems, r.listMissedTargets()...)
+		problems = append(problems, r.listLateFailoverProbes()...)
+		problems = append(problems, r.listSlowCounts()...)
 		problems = append(problems, r.listLateRefusals()...)
 		problems = append(problems, r.listRuleProblems()...)
 		if r.Config.Scenario.ExpectsOverload {
@@ -103,6 +104,28 @@ func (r *Report) listMissedTargets() (problems []string) {
 		if latency := cell.Latency.GetPercentile(percent); limit > 0 && latency > limit {
 			problems = append(problems, fmt.Sprintf("%s: p%v is %s ms in the period from %s; the limit is %s", cell.Operation,
 				percent, formatMilliseconds(latency), time.Duration(cell.Window)*r.Config.Window, limit))
+		}
+	}
+	return problems
+}
+
+// listLateFailoverProbes checks the freshness in the grace time of the faults, which listMissedTargets omits.
+func (r *Report) listLateFailoverProbes() (problems []string) {
+	for _, cell := range r.Cells {
+		if cell.Operation == operationFreshness && r.Config.isInGrace(cell.Window) && !r.Config.isOverloaded(cell.CellKey) &&
+			cell.Latency.Max > maxFailoverFreshness {
+			return []string{fmt.Sprintf("freshness: p100 is %s ms in the grace time from %s; the limit is %s",
+				formatMilliseconds(cell.Latency.Max), time.Duration(cell.Window)*r.Config.Window, maxFailoverFreshness)}
+		}
+	}
+	return nil
+}
+
+func (r *Report) listSlowCounts() (problems []string) {
+	for _, verification := range r.Verifications {
+		if r.Config.VerifiesTotals && verification.Duration > maxCountDuration {
+			problems = append(problems, fmt.Sprintf("the count of all tenants after %s took %s; the limit is %s",
+				verification.AfterStage, verification.Duration.Round(time.Second), maxCountDuration))
 		}
 	}
 	return problems

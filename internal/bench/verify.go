@@ -51,6 +51,8 @@ func (r *run) verifyData(ctx context.Context, stage string) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.report.Verifications = append(r.report.Verifications, Verification{stage, totalCount, comparedCount.Load(), time.Since(startTime)})
 	return nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -25,6 +26,10 @@ type RetryPolicy struct {
 	// SilenceTimeout ends an attempt whose server sends nothing for that long, unless it is 0. It doubles after each
 	// such attempt, in case the server or the link is only slow.
 	SilenceTimeout time.Duration
+	// Backoff replaces the default delays between attempts, unless it is the zero value.
+	Backoff wait.Backoff
+	// IgnoresRetryAfter makes Backoff alone decide the delays, as in most log agents.
+	IgnoresRetryAfter bool
 	// ShouldRetry, unless it is nil, is called before each retry and can prevent it.
 	ShouldRetry func(err error) bool
 
@@ -36,7 +41,7 @@ type RetryPolicy struct {
 // error. Between attempts it waits for the server's Retry-After, or else for an exponential backoff with jitter.
 func (p RetryPolicy) Do(ctx context.Context, operation func(ctx context.Context, attemptIndex int) error) error {
 	var deadline time.Time
-	backoff := wait.Backoff{Min: minBackoff, Max: maxBackoff}
+	backoff := cmp.Or(p.Backoff, wait.Backoff{Min: minBackoff, Max: maxBackoff})
 	for attemptIndex := 0; ; attemptIndex++ {
 		err := p.runAttempt(ctx, attemptIndex, operation)
 		if err == nil || ctx.Err() != nil || !IsRetryable(err) || p.isFinal != nil && p.isFinal(err) {
@@ -50,7 +55,7 @@ func (p RetryPolicy) Do(ctx context.Context, operation func(ctx context.Context,
 		}
 		maxDelay := backoff.Next()
 		delay := maxDelay/2 + rand.N(maxDelay/2)
-		if response, ok := errors.AsType[*status.Error](err); ok {
+		if response, ok := errors.AsType[*status.Error](err); ok && !p.IgnoresRetryAfter {
 			delay = max(delay, response.RetryAfter)
 		}
 		if time.Until(deadline) < delay || (p.ShouldRetry != nil && !p.ShouldRetry(err)) {

@@ -11,8 +11,8 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
+	"sync/atomic"
 
 	"ringlog/internal/bench/workload"
 )
@@ -57,19 +57,21 @@ type Event struct {
 // concurrent use.
 type History struct {
 	workload *workload.Workload
+	// mark is the length of acknowledged. It is read inside a timed search, which a long check must not delay.
+	mark atomic.Int64
 
 	mutex        sync.RWMutex
 	byID         map[workload.LineID]*record // by the ID of the first line
-	byTenant     [][]*record                 // each in timestamp order
-	acknowledged []*record                   // in the order of acknowledgement
-	pending      map[*record]bool            // neither acknowledged nor refused
-	events       []Event                     // of IncidentTenant, except in generator 0
+	byTenant     []timeline
+	acknowledged []*record        // in the order of acknowledgement
+	pending      map[*record]bool // neither acknowledged nor refused
+	events       []Event          // of IncidentTenant, except in generator 0
 	eventCounts  map[slotKey]*[workload.EventCount]int32
 }
 
 // NewHistory returns an empty History for the pushes of load.
 func NewHistory(load *workload.Workload) *History {
-	return &History{workload: load, byID: map[workload.LineID]*record{}, byTenant: make([][]*record, load.TenantCount),
+	return &History{workload: load, byID: map[workload.LineID]*record{}, byTenant: make([]timeline, load.TenantCount),
 		pending: map[*record]bool{}, eventCounts: map[slotKey]*[workload.EventCount]int32{}}
 }
 
@@ -87,12 +89,12 @@ func (h *History) RecordEvent(push workload.Push, state State) {
 		changed = &record{Push: push}
 		h.byID[push.GetFirstLineID()] = changed
 		h.pending[changed] = true
-		records := h.byTenant[push.Tenant]
-		h.byTenant[push.Tenant] = slices.Insert(records, findFirstAfter(records, push.Timestamp), changed)
+		h.byTenant[push.Tenant].addRecord(changed)
 		h.addEventCounts(push, 1)
 	case Acknowledged:
 		h.acknowledged = append(h.acknowledged, changed)
 		changed.acknowledgedAt = Mark(len(h.acknowledged))
+		h.mark.Store(int64(changed.acknowledgedAt))
 	case Refused:
 		changed.isRefused = true
 		h.addEventCounts(push, -1)
@@ -123,11 +125,7 @@ func (h *History) isOwn(push workload.Push) bool {
 }
 
 // GetMark returns the current Mark. Call it before a search is sent.
-func (h *History) GetMark() Mark {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return Mark(len(h.acknowledged))
-}
+func (h *History) GetMark() Mark { return Mark(h.mark.Load()) }
 
 // GetAcknowledgedPush returns the push at index in the order of acknowledgement. index must be less than a Mark.
 func (h *History) GetAcknowledgedPush(index int) workload.Push {
@@ -140,11 +138,10 @@ func (h *History) GetAcknowledgedPush(index int) workload.Push {
 func (h *History) GetPushTimestamps(tenant int) (timestamps []int64) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	for _, record := range h.byTenant[tenant] {
-		if h.isOwn(record.Push) {
-			timestamps = append(timestamps, record.Timestamp)
-		}
+	for _, record := range h.byTenant[tenant].filterRecords(func(r *record) bool { return h.isOwn(r.Push) }) {
+		timestamps = append(timestamps, record.Timestamp)
 	}
+	slices.Sort(timestamps)
 	return timestamps
 }
 
@@ -157,17 +154,16 @@ func (h *History) getRecord(id workload.LineID) (record, bool) {
 	return record{}, false
 }
 
-// findRecords returns the pushes in the tenant and time range of search. It requires h.mutex.
-func (h *History) findRecords(search *Search) []*record {
-	records := h.byTenant[search.Tenant]
-	records = records[findFirstAfter(records, search.Start):]
-	return records[:findFirstAfter(records, search.End+h.workload.GetPushSpan())]
+// findSeconds returns at least the pushes in the tenant and time range of search. It requires h.mutex.
+func (h *History) findSeconds(search *Search) timeline {
+	return h.byTenant[search.Tenant].selectSeconds(search.Start, search.End+h.workload.GetPushSpan())
 }
 
 // maySelectPush returns false only if the check of search covers no line of push.
 func (h *History) maySelectPush(search *Search, push workload.Push) bool {
 	isOtherService := search.IsSingleService && push.HotStreamCount > 0 && search.Service >= workload.HotServiceCount
-	return push.Tenant == search.Tenant && !isOtherService && (search.CoversAllGenerators || h.isOwn(push)) &&
+	isInRange := push.Timestamp > search.Start && push.Timestamp <= search.End+h.workload.GetPushSpan()
+	return push.Tenant == search.Tenant && isInRange && !isOtherService && (search.CoversAllGenerators || h.isOwn(push)) &&
 		search.Filter.MayMatchPush(push)
 }
 
@@ -189,7 +185,8 @@ func (h *History) selectLines(search *Search, push workload.Push) iter.Seq[workl
 func (h *History) DrawLines(search Search) iter.Seq[workload.Line] {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	if records := h.findRecords(&search); len(records) > 0 {
+	if seconds := h.findSeconds(&search); len(seconds) > 0 {
+		records := seconds[rand.IntN(len(seconds))].records
 		if drawn := records[rand.IntN(len(records))]; drawn.acknowledgedAt != 0 {
 			return h.selectLines(&search, drawn.Push)
 		}
@@ -200,10 +197,10 @@ func (h *History) DrawLines(search Search) iter.Seq[workload.Line] {
 // copyRecords returns the pushes that may have stored a line that the check of search covers.
 func (h *History) copyRecords(search *Search) (copies []record) {
 	h.mutex.RLock()
-	records := slices.Clone(h.findRecords(search))
+	seconds := slices.Clone(h.findSeconds(search))
 	h.mutex.RUnlock()
 	// A Push is immutable, so this long scan does not delay the recording of pushes.
-	records = slices.DeleteFunc(records, func(r *record) bool { return !h.maySelectPush(search, r.Push) })
+	records := seconds.filterRecords(func(r *record) bool { return h.maySelectPush(search, r.Push) })
 	copies = make([]record, 0, len(records))
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
@@ -213,8 +210,4 @@ func (h *History) copyRecords(search *Search) (copies []record) {
 		}
 	}
 	return copies
-}
-
-func findFirstAfter(records []*record, timestamp int64) int {
-	return sort.Search(len(records), func(index int) bool { return records[index].Timestamp > timestamp })
 }

@@ -17,10 +17,7 @@ func (h *History) GetTotal(tenant int) (total Total) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	lineCount := int64(h.workload.LinesPerPush)
-	for _, record := range h.byTenant[tenant] {
-		if record.isRefused || !h.isOwn(record.Push) {
-			continue
-		}
+	for _, record := range h.byTenant[tenant].filterRecords(func(r *record) bool { return !r.isRefused && h.isOwn(r.Push) }) {
 		if total.Sent += lineCount; record.acknowledgedAt != 0 {
 			total.Acknowledged += lineCount
 		}

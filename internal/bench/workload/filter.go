@@ -2,6 +2,7 @@ package workload
 
 import (
 	"iter"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 )
@@ -64,8 +65,36 @@ var (
 	}()
 )
 
+// messageAnchors each occur in one message of CommonFilters, and in no other text of a line.
+var messageAnchors = []string{"n reset b", "t breaker i", "t deadline e", "rd decline", "ic lock c", "ient stoc", "g back to s"}
+
+// NewCommonFilters returns about 300 filters that each select the same lines as one of CommonFilters, by another part of
+// its message. A cache of the results for one text therefore answers no other. Their order depends only on seed.
+func NewCommonFilters(seed uint64) (filters []Filter) {
+	for _, e := range variedEvents {
+		message := strings.TrimPrefix(e.message, readFailurePrefix)
+		for _, anchor := range messageAnchors {
+			anchorStart := strings.Index(message, anchor)
+			for start := range anchorStart + 1 {
+				for end := anchorStart + len(anchor); end <= len(message) && end-start < len(message); end++ {
+					filters = append(filters, newSubstringFilter(message[start:end], e.message))
+				}
+			}
+		}
+	}
+	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(filters), func(i, j int) { filters[i], filters[j] = filters[j], filters[i] })
+	return filters
+}
+
+const readFailurePrefix = "read failed: "
+
 func newMessageFilter(message string) Filter {
-	text := strconv.Quote(strings.TrimPrefix(message, "read failed: "))
+	return newSubstringFilter(strings.TrimPrefix(message, readFailurePrefix), message)
+}
+
+// newSubstringFilter returns the filter for text, which only the lines with message contain.
+func newSubstringFilter(text, message string) Filter {
+	text = strconv.Quote(text)
 	return Filter{LogQL: "|= " + text, LogsQL: "*" + text + "*", matchesEvent: func(e *event) bool { return e.message == message }}
 }
 

@@ -41,7 +41,20 @@ type Config struct {
 	// GeneratorCount processes share the workload. Each writes to all tenants, but to streams of its own.
 	GeneratorCount int `json:"generator_count"`
 	GeneratorIndex int `json:"generator_index"`
+	// HasSearchGenerator means that generator 0 sends no lines, so that no load delays its searches and measurements.
+	HasSearchGenerator bool `json:"has_search_generator,omitempty"`
 }
+
+// GetSenderCount returns the number of generators that send lines.
+func (c Config) GetSenderCount() int {
+	if c.HasSearchGenerator {
+		return c.GeneratorCount - 1
+	}
+	return c.GeneratorCount
+}
+
+// IsSender reports whether the generator with GeneratorIndex sends lines.
+func (c Config) IsSender() bool { return c.GeneratorIndex > 0 || !c.HasSearchGenerator }
 
 // Preset is a named workload with its amount of traffic: either LineCount or LinesPerSecond.
 type Preset struct {
@@ -102,6 +115,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("generator count %d must be from 1 to %d", c.GeneratorCount, MaxGeneratorCount)
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount:
 		return fmt.Errorf("generator index %d must be from 0 to %d", c.GeneratorIndex, c.GeneratorCount-1)
+	case c.GetSenderCount() < 1:
+		return fmt.Errorf("a generator that only searches needs a generator count of at least 2, not %d", c.GeneratorCount)
 	}
 	return nil
 }
@@ -135,7 +150,7 @@ func New(config Config) (*Workload, error) {
 		share := tenants[index].share / totalWeight
 		cumulativeShare += share
 		totalStreamCount := share * float64(config.StreamCount)
-		streamCount := max(1, math.Round(totalStreamCount/float64(config.GeneratorCount)))
+		streamCount := max(1, math.Round(totalStreamCount/float64(config.GetSenderCount())))
 		if streamCount > maxStreamsPerTenant {
 			return nil, fmt.Errorf("tenant %d would have %.0f streams for each generator; the limit is %d",
 				index, streamCount, maxStreamsPerTenant)

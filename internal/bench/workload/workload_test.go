@@ -96,7 +96,7 @@ func TestIncidentFiltersAgreeWithText(t *testing.T) {
 	newPush := func(index int) Push {
 		return Push{Index: index, Timestamp: testTimestamp, HotStreamCount: index % 2 * 6, OrderCount: 150 + index%2}
 	}
-	filters := slices.Clone(CommonFilters)
+	filters := slices.Concat(CommonFilters, NewCommonFilters(1)[:30])
 	for index := range 30 {
 		line := load.GetLine(newPush(index), index)
 		filters = append(filters, NewTraceFilter(line), load.NewOrderFilter(line), NewAbsentFilter(index))
