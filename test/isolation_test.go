@@ -97,12 +97,15 @@ var isolationCases = map[string]isolationCase{
 	"DELETE rules/{namespace}/{group}": {scope: "rules", expectedCode: http.StatusAccepted},
 	"/prometheus/api/v1/rules":         newReadCase("", "ownAlert"),
 	"/prometheus/api/v1/alerts":        newReadCase("", `{"alertname":"ownAlert","app":"own"}`),
+	"GET tokens":                       {scope: "tokens", expectedCode: http.StatusOK, expectedTexts: []string{`"tenant":"own"`}},
+	"POST tokens":                      {scope: "tokens", body: `{"scopes":["tokens"]}`, expectedCode: http.StatusOK},
+	"tokens/{id}":                      {scope: "tokens", expectedCode: http.StatusNotFound},
 	"usage":                            newReadCase("", `"tenant":"own"`, `"retention":"30d"`),
 	"tail":                             {scope: "read", parameter: allStreams, expectedCode: http.StatusSwitchingProtocols, expectedTexts: []string{ownLine}},
 }
 
 // tenantlessRoutes matches the routes of operators and the public ones.
-var tenantlessRoutes = regexp.MustCompile(` /(admin|debug)/|^GET /(metrics|ready|\{\$\}|static/.*|services/collector/health.*|loki/api/v1/status/buildinfo)$`)
+var tenantlessRoutes = regexp.MustCompile(` /(admin|debug)/|^GET /(metrics|ready|sign-in|\{\$\}|static/.*|services/collector/health.*|loki/api/v1/status/buildinfo)$`)
 
 type testToken struct{ ID, Credential string }
 
@@ -161,8 +164,9 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 	operator := anonymous.withToken(testToken{Credential: operatorCredential})
 	tokens := map[string]testToken{"read": operator.createToken("own", "read"), "write": operator.createToken("own", "write")}
 	otherScope := map[string]string{"read": "write", "write": "read"}
-	foreignToken, revokedToken := operator.createToken(foreignText, "read", "write", "rules", "delete"), operator.createToken("own", "read", "write")
+	foreignToken, revokedToken := operator.createToken(foreignText, "read", "write", "rules", "delete", "tokens"), operator.createToken("own", "read", "write")
 	tokens["rules"], otherScope["rules"] = operator.createToken("own", "rules"), "write"
+	tokens["tokens"], otherScope["tokens"] = operator.createToken("own", "tokens"), "write"
 	operatorToken := operator.createToken("", "operator")
 
 	revokedTail := anonymous.withToken(revokedToken).openTail(`{app="none"}`)

@@ -241,7 +241,7 @@ func TestEndpointsThatCannotBeRestrictedRefuse(t *testing.T) {
 		}
 		path = strings.NewReplacer("{$}", "", "{", "", "}", "").Replace(path)
 		anonymous.withToken(token).send(method, path, nil).requireStatus(http.StatusForbidden)
-		if scope := isolationCases[endpoint].scope; scope != "write" && scope != "tokens" {
+		if isolationCases[endpoint].scope != "write" && !strings.HasPrefix(endpoint, "tokens") {
 			withHeader.send(method, path, nil).requireStatus(http.StatusForbidden, labelPolicyHeader)
 		}
 	}

@@ -35,11 +35,15 @@ func newAdminCommand() *cobra.Command {
 	command.Example = "  ringlog admin ring\n" +
 		"  ringlog admin tenant set acme baseline_bytes_per_second=10MB\n" +
 		"  RINGLOG_TOKEN=$(cat operator.token) ringlog admin flush --url https://logs.example.com"
+	f.addConnectionFlags(command, "operator `token`")
+	return command
+}
+
+func (f *adminFlags) addConnectionFlags(command *cobra.Command, tokenUsage string) {
 	f.connection.command = command
 	flags := command.PersistentFlags()
 	flags.StringVar(&f.connection.url, "url", "", "base `URL` of a node (default $RINGLOG_URL, or "+defaultServerURL+")")
-	flags.StringVar(&f.connection.token, "token", "", "operator `token` (default $RINGLOG_TOKEN)")
-	return command
+	flags.StringVar(&f.connection.token, "token", "", tokenUsage+" (default $RINGLOG_TOKEN)")
 }
 
 // newCommandGroup returns a command that prints its help, and refuses an unknown subcommand.

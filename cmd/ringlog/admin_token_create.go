@@ -14,12 +14,46 @@ import (
 	"ringlog/internal/tenant"
 )
 
+// tokenFlags holds the flags that describe a new token.
+type tokenFlags struct {
+	request    tenant.TokenRequest
+	scopeNames []string
+	expiryText string
+}
+
+func (t *tokenFlags) addFlags(command *cobra.Command, scopeUsage string) {
+	flags := command.Flags()
+	flags.StringSliceVar(&t.scopeNames, "scope", nil, "`scopes`: any of read, write, rules, delete and tokens"+scopeUsage)
+	flags.StringArrayVar((*[]string)(&t.request.Selectors), "selector", nil,
+		"limit the token to the streams that match this `selector`; if repeated, to those that match any")
+	flags.StringVar(&t.request.Description, "description", "", "`text` that 'list' shows")
+	flags.StringVar(&t.expiryText, "expires", "", "`lifetime` such as 90d, or the RFC 3339 time at which the token expires (default never)")
+	cobra.CheckErr(command.MarkFlagRequired("scope"))
+}
+
+func (t *tokenFlags) buildRequest(command *cobra.Command) (request tenant.TokenRequest, err error) {
+	request = t.request
+	for _, name := range t.scopeNames {
+		request.Scopes = append(request.Scopes, tenant.Scope(name))
+	}
+	if command.Flags().Changed("expires") {
+		request.Expires, err = parseExpiry(t.expiryText, time.Now())
+	}
+	return request, err
+}
+
+func (f *adminFlags) printCreatedToken(command *cobra.Command, created tenant.CreatedToken) error {
+	return printResult(f, command, func(output io.Writer, token tenant.CreatedToken) {
+		command.PrintErrf("Created token %s. It cannot be shown again.\n", token.ID)
+		fmt.Fprintln(output, token.Credential)
+	}, created, nil)
+}
+
 func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 	var (
-		request              tenant.TokenRequest
-		scopeNames           []string
-		expiryText, filePath string
-		skipsExisting        bool
+		token         tokenFlags
+		filePath      string
+		skipsExisting bool
 	)
 	command := &cobra.Command{
 		Use:   "create --scope SCOPES [--tenant TENANT | --tenants-from FILE]",
@@ -33,14 +67,10 @@ func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 			"  ringlog admin token create --scope operator \\\n" +
 			"    --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=eu-west-1' > operator.token",
 		Args: cobra.NoArgs,
-		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) (err error) {
-			for _, name := range scopeNames {
-				request.Scopes = append(request.Scopes, tenant.Scope(name))
-			}
-			if command.Flags().Changed("expires") {
-				if request.Expires, err = parseExpiry(expiryText, time.Now()); err != nil {
-					return err
-				}
+		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
+			request, err := token.buildRequest(command)
+			if err != nil {
+				return err
 			}
 			if command.Flags().Changed("tenants-from") {
 				return f.createTokensOfFile(command, registry, filePath, request, skipsExisting)
@@ -52,23 +82,14 @@ func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(f, command, func(output io.Writer, token tenant.CreatedToken) {
-				command.PrintErrf("Created token %s. It cannot be shown again.\n", token.ID)
-				fmt.Fprintln(output, token.Credential)
-			}, created[0], nil)
+			return f.printCreatedToken(command, created[0])
 		}),
 	}
+	token.addFlags(command, " for a tenant; metrics for /metrics; operator for that, /admin and /debug/pprof")
 	flags := command.Flags()
-	flags.StringSliceVar(&scopeNames, "scope", nil, "`scopes`: any of read, write, rules, delete and tokens for a tenant; "+
-		"metrics for /metrics; operator for that, /admin and /debug/pprof")
-	flags.StringVar(&request.Tenant, "tenant", "", "tenant `ID`; an operator or metrics token has none")
-	flags.StringArrayVar((*[]string)(&request.Selectors), "selector", nil,
-		"limit the token to the streams that match this `selector`; if repeated, to those that match any")
+	flags.StringVar(&token.request.Tenant, "tenant", "", "tenant `ID`; an operator or metrics token has none")
 	flags.StringVar(&filePath, "tenants-from", "", "create a token for each tenant of this `file` of 'tenant apply', and print each as a line of JSON")
 	flags.BoolVar(&skipsExisting, "skip-existing", false, "omit the tenants of --tenants-from that have a valid token with the same scopes and selectors")
-	flags.StringVar(&request.Description, "description", "", "`text` that 'list' shows")
-	flags.StringVar(&expiryText, "expires", "", "`lifetime` such as 90d, or the RFC 3339 time at which the token expires (default never)")
-	cobra.CheckErr(command.MarkFlagRequired("scope"))
 	command.MarkFlagsMutuallyExclusive("tenant", "tenants-from")
 	return command
 }

@@ -46,6 +46,6 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(newAdminCommand(), newClusterCommand(), newObjstoreCommand(), newPushCommand(), newQueryCommand(),
 		newRulesCommand(), newServeCommand(), newTailCommand(), newVersionCommand())
-	root.AddCommand(newExportCommand(), newImportCommand(), newLabelsCommand(), newSeriesCommand())
+	root.AddCommand(newExportCommand(), newImportCommand(), newLabelsCommand(), newSeriesCommand(), newTenantTokenCommand())
 	return root
 }

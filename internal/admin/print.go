@@ -191,7 +191,7 @@ func printUnreachableNodes(output io.Writer, ids []model.NodeID) {
 
 // PrintTokens prints one row for each token.
 func PrintTokens(output io.Writer, tokens []tenant.Token) {
-	rows := [][]string{{"ID", "TENANT", "SCOPES", "CREATED", "REVOKED", "EXPIRES", "DESCRIPTION", "SELECTORS"}}
+	rows := [][]string{{"ID", "TENANT", "SCOPES", "CREATED", "REVOKED", "EXPIRES", "DESCRIPTION", "SELECTORS", "CREATOR"}}
 	for _, token := range tokens {
 		var scopes []string
 		for _, scope := range token.Scopes {
@@ -199,7 +199,7 @@ func PrintTokens(output io.Writer, tokens []tenant.Token) {
 		}
 		rows = append(rows, []string{
 			token.ID, token.Tenant, strings.Join(scopes, ","), formatTime(token.Created), formatTime(token.Revoked), formatTime(token.Expires), token.Description,
-			strings.Join(token.Selectors, " or "),
+			strings.Join(token.Selectors, " or "), token.CreatedBy,
 		})
 	}
 	printTable(output, rows)

@@ -108,7 +108,7 @@ func TestAccess(t *testing.T) {
 // A request that passed the access check would reach a service that this handler does not have.
 func TestEveryRouteChecksAccess(t *testing.T) {
 	publicRoutes := []string{
-		"GET /ready", "GET " + lokiPrefix + "/status/buildinfo", ui.PagePattern, ui.AssetPattern,
+		"GET /ready", signInPattern, "GET " + lokiPrefix + "/status/buildinfo", ui.PagePattern, ui.AssetPattern,
 		"GET " + splunkPrefix + "/health", "GET " + splunkPrefix + "/health/1.0",
 	}
 	handler := NewHandler(Config{Access: Access{IsLoopback: true, VerifyToken: verifyTestToken}, Registry: prometheus.NewRegistry()})
@@ -121,7 +121,7 @@ func TestEveryRouteChecksAccess(t *testing.T) {
 		switch {
 		case strings.HasPrefix(path, "/admin/") || path == "/metrics":
 			expectedCodes["acme-reader"], expectedCodes["acme-writer"] = http.StatusForbidden, http.StatusForbidden
-		case path == lokiPrefix+"/delete":
+		case path == lokiPrefix+"/delete" || strings.HasPrefix(path, lokiPrefix+"/tokens"):
 			expectedCodes["acme-reader"], expectedCodes["acme-writer"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden, http.StatusForbidden
 		case strings.HasPrefix(path, lokiPrefix) && path != lokiPrefix+"/push":
 			expectedCodes["acme-writer"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden

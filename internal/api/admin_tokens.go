@@ -39,16 +39,20 @@ func decodeTokenRequests(body []byte, expectedType string, target any) error {
 	return nil
 }
 
-func (s *server) serveTokenCreation(writer http.ResponseWriter, request *http.Request) error {
+func readTokenRequest(writer http.ResponseWriter, request *http.Request) (requested tenant.TokenRequest, _ error) {
 	body, err := readLimitedBody(writer, request, maxAdminBodyBytes)
+	if err == nil {
+		err = decodeTokenRequests(body, "object", &requested)
+	}
+	return requested, err
+}
+
+func (s *server) serveTokenCreation(writer http.ResponseWriter, request *http.Request) error {
+	requested, err := readTokenRequest(writer, request)
 	if err != nil {
 		return err
 	}
-	requests := make([]tenant.TokenRequest, 1)
-	if err := decodeTokenRequests(body, "object", &requests[0]); err != nil {
-		return err
-	}
-	created, err := s.createTokens(request.Context(), requests)
+	created, err := s.createTokens(request.Context(), []tenant.TokenRequest{requested})
 	if err != nil {
 		return err
 	}

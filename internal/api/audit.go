@@ -62,7 +62,7 @@ func (s *server) auditChange(request *http.Request, tenantID string, serve func(
 
 type saveEntryKey struct{}
 
-// saveAuditEntry stores the entry of an operator's successful request in the bucket. The handler must not describe it further.
+// saveAuditEntry stores the entry of a successful request in the bucket. The handler must not describe it further.
 func saveAuditEntry(ctx context.Context) error {
 	save, _ := ctx.Value(saveEntryKey{}).(func() error)
 	return save()
@@ -76,6 +76,9 @@ func (s *server) auditTenantChanges(serve tenantHandler) tenantHandler {
 
 // getActor returns the audit.Entry.Actor of an authorized request.
 func getActor(request *http.Request) string {
+	if caller := getCaller(request); caller.Tenant != "" {
+		return caller.GetActor()
+	}
 	_, credential, _ := getCredential(request) // The authorization has refused a malformed header.
 	if credential == "" {
 		return "anonymous"

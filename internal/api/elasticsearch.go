@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/push"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
-	"ringlog/internal/ui"
 )
 
 // rsyslogPath is the default index and type of rsyslog, which sends one document in each request unless it is told otherwise.
@@ -47,14 +46,13 @@ func isElasticsearchPath(path string) bool {
 const elasticsearchInfo = `{"cluster_name":"ringlog","status":"green","version":{"number":"8.0.0","build_flavor":"default"}}`
 
 // serveRoot serves the web page, or the version to an Elasticsearch client, which asks for JSON at its base URL.
-func serveRoot(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveRoot(writer http.ResponseWriter, request *http.Request) error {
 	writer.Header().Set("Vary", "Accept, Content-Type")
 	if types := request.Header.Get("Accept") + request.Header.Get("Content-Type"); strings.Contains(types, "json") && !strings.Contains(types, "html") {
 		writeElasticsearchResponse(writer, http.StatusOK, elasticsearchInfo)
-	} else {
-		ui.ServeFile(writer, request)
+		return nil
 	}
-	return nil
+	return s.serveWebFile(writer, request)
 }
 
 // setProductHeader sets the header without which Elastic's client libraries refuse a response.

@@ -73,6 +73,22 @@ func (t *tenantAuthorization) authorizeRequest(access *Access, request *http.Req
 	return nil
 }
 
+type callerKey struct{}
+
+// bindRequest returns request, which t has authorized, with its caller and its label policies.
+func (t *tenantAuthorization) bindRequest(request *http.Request) (*http.Request, error) {
+	if t.scope != tenant.ScopeWrite {
+		request = request.WithContext(context.WithValue(request.Context(), callerKey{}, t.token))
+	}
+	return restrictRequest(request, t.token, t.scope)
+}
+
+// getCaller returns the result of Access.authorizeTenant for request. It is the zero Token for a push or an operator.
+func getCaller(request *http.Request) tenant.Token {
+	caller, _ := request.Context().Value(callerKey{}).(tenant.Token)
+	return caller
+}
+
 // checkOwnerAtArrival refuses a request without a token that has waited, as at a paused node, while its tenant may have got a new owner.
 // It must precede the reading of the body, as withRequestTimes does.
 func (a *Access) checkOwnerAtArrival(request *http.Request, tenantID string) error {

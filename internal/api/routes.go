@@ -16,8 +16,9 @@ import (
 const otlpPath, defaultOTLPPath = "/otlp/v1/logs", "/v1/logs"
 
 func (s *server) registerRoutes() {
-	s.handlePublic(ui.PagePattern, serveRoot)
-	s.handlePublic(ui.AssetPattern, adaptHandler(ui.ServeFile))
+	s.handlePublic(ui.PagePattern, s.serveRoot)
+	s.handlePublic(ui.AssetPattern, s.serveWebFile)
+	s.handlePublic(signInPattern, s.serveSignIn)
 	s.handlePublic("GET /ready", s.serveReadiness)
 	s.handlePublic("GET "+lokiPrefix+"/status/buildinfo", serveBuildInfo)
 
@@ -33,6 +34,7 @@ func (s *server) registerRoutes() {
 	s.registerElasticsearchRoutes()
 	s.registerSplunkRoutes()
 	s.registerDeletionRoutes()
+	s.registerTenantTokenRoutes()
 
 	s.handleRead("/query_range", s.serveQueryRange)
 	s.handleRead("/query", s.serveInstantQuery)

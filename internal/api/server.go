@@ -20,6 +20,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/module"
+	"ringlog/internal/oidcauth"
 	"ringlog/internal/query"
 	"ringlog/internal/query/admission"
 	"ringlog/internal/query/control"
@@ -79,6 +80,8 @@ type Config struct {
 	Audit       *audit.Log
 	Distributor *distributor.Distributor
 	Versions    *version.Gate
+	// OIDC tells the web page how to sign in. It may be nil.
+	OIDC *oidcauth.Verifier
 	// FirstClusterID is identity.Identity.FirstID.
 	FirstClusterID string
 	// ConfirmSettings is propagation.Service.ConfirmChanges.
@@ -143,13 +146,6 @@ func newServer(config Config) *server {
 	return s
 }
 
-func adaptHandler(serve http.HandlerFunc) handler {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		serve(writer, request)
-		return nil
-	}
-}
-
 // handlePublic registers an endpoint that needs no token.
 func (s *server) handlePublic(pattern string, serve handler) {
 	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
@@ -193,7 +189,7 @@ func (s *server) requireTenant(scope tenant.Scope, serve tenantHandler) handler 
 		if err != nil {
 			return err
 		}
-		if request, err = restrictRequest(request, authorization.token, scope); err != nil {
+		if request, err = authorization.bindRequest(request); err != nil {
 			return err
 		}
 		tenantID := authorization.token.Tenant

@@ -83,7 +83,7 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 	if err := authorization.authorizeRequest(&s.Access, request); err != nil {
 		return err
 	}
-	request, err := restrictRequest(request, authorization.token, tenant.ScopeRead)
+	request, err := authorization.bindRequest(request)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/httpserver"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/oidcauth"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
@@ -45,6 +46,7 @@ type Config struct {
 	AuthMode          string
 	OperatorTokenFile string
 	AllowedHosts      []string
+	OIDC              oidcauth.Config
 
 	// LimitsFile is the YAML file with tenant limits.
 	LimitsFile  string
@@ -98,7 +100,7 @@ func (c *Config) validate() error {
 			return fmt.Errorf("--%s must not be negative", flag)
 		}
 	}
-	if err := c.RuleDestinations.Validate(); err != nil {
+	if err := cmp.Or(c.RuleDestinations.Validate(), c.OIDC.Validate()); err != nil {
 		return err
 	}
 	return ring.Node{ID: c.NodeID, Zone: c.Zone, Roles: c.Roles}.Validate()

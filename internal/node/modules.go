@@ -28,6 +28,7 @@ func (s *services) listModules() []module.Module {
 		{Run: s.firstArrivals.Run},
 		{Run: s.updateBackpressure},
 		{Run: s.diskCache.Run},
+		{Run: s.oidc.Run},
 		{RegisterMethods: s.recent.RegisterMethods, Run: s.recent.Run},
 		{Run: s.clock.Run},
 		{Run: s.stopWhenSuperseded},

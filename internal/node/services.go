@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/clock/peerclock"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/oidcauth"
 	"ringlog/internal/peer"
 	"ringlog/internal/query"
 	"ringlog/internal/query/admission"
@@ -92,6 +93,7 @@ type services struct {
 	committer    *tenant.Committer
 	queries      *control.Registry
 	audit        *audit.Log
+	oidc         *oidcauth.Verifier
 
 	firstArrivals *firstarrival.Store
 }
@@ -161,7 +163,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	n.runningServices.Store(s)
 	n.finishStart()
 	access := n.access
-	access.VerifyToken = s.tenants.VerifyToken
+	access.VerifyToken = s.verifyToken
 	access.EnsureCurrentSettings = s.propagation.EnsureCurrent
 	access.CheckTokensConfirmed = s.tenants.CheckTokensConfirmed
 	access.CheckTenantActive, access.GetLifecycle = s.tenants.CheckActive, s.tenants.GetLifecycle
@@ -173,7 +175,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Admission: s.admission, Logger: s.logger, Registry: n.registry,
 		Modules: modules, ConfirmSettings: s.propagation.ConfirmChanges, Committer: s.committer, Queries: s.queries, Audit: s.audit,
-		FirstClusterID: s.cluster.FirstID, Versions: s.versions,
+		FirstClusterID: s.cluster.FirstID, Versions: s.versions, OIDC: s.oidc,
 	}))
 	return group.Wait()
 }
@@ -300,6 +302,9 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.erasure = n.newErasure(s)
 	s.ruler = n.newRuler(s)
 	s.committer, s.audit = s.newCommitter(), s.newAuditLog()
+	s.oidc = oidcauth.New(n.config.OIDC, oidcauth.Dependencies{
+		GetTime: s.clock.Now, GetLifecycle: s.tenants.GetLifecycle, Logger: s.logger, Registerer: n.registry,
+	})
 	s.queries = &control.Registry{NodeID: s.identity.ID, GetLimits: s.tenants.GetLimits, Logger: s.logger, SlowThreshold: n.config.SlowQueryThreshold}
 	s.admission = admission.NewClusterController(s.server, s.client, s.rings)
 	return nil

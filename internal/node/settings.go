@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"ringlog/internal/model"
+	"ringlog/internal/oidcauth"
 	"ringlog/internal/query/labels"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/broadcast"
@@ -125,4 +126,12 @@ func (s *services) checkNodesStarted(ctx context.Context, members []ring.Node, r
 func (s *services) HasData(ctx context.Context, tenantID string) (bool, error) {
 	names, err := s.querier.Labels.GetLabelNames(ctx, labels.Request{Tenant: tenantID, TimeRange: model.AllTime})
 	return len(names) > 0, err
+}
+
+// verifyToken implements api.Access.VerifyToken.
+func (s *services) verifyToken(ctx context.Context, credential string) (tenant.Token, error) {
+	if oidcauth.IsJWT(credential) {
+		return s.oidc.VerifyToken(ctx, credential)
+	}
+	return s.tenants.VerifyToken(ctx, credential)
 }

@@ -1,8 +1,10 @@
 package tenant
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/goldentest"
@@ -58,4 +60,21 @@ func TestTeamTokenPageFormat(t *testing.T) {
 	var decoded page
 	require.NoError(t, decodePage("page", goldentest.Read(t, "v5-page.json", require.Value(encodeObject(written))), &decoded))
 	require.Equal(t, token, decoded.Tokens[token.ID].Token)
+}
+
+func TestTenantCreatesALimitedNumberOfTokens(t *testing.T) {
+	registry, now := NewRegistry(buckettest.NewMemory()), time.Now()
+	registry.IsFeatureActive, registry.getTime = func(version.Feature) bool { return true }, func() time.Time { return now }
+	administrator := Token{ID: "oidc:admin", Tenant: "acme", Scopes: []Scope{ScopeRead, ScopeTokens}}
+	request := require.Value(registry.DelegateToken(administrator, TokenRequest{Scopes: []Scope{ScopeRead}}))
+	created := require.Value(registry.CreateTokens(t.Context(), slices.Repeat([]TokenRequest{request}, maxDelegatedTokens)))
+	require.NoError(t, registry.RevokeToken(t.Context(), created[0].ID))
+	_, err := registry.DelegateToken(administrator, request)
+	require.ErrorCode(t, err, status.Conflict)
+	require.Value(registry.DelegateToken(Token{Tenant: "other", Scopes: request.Scopes}, TokenRequest{Scopes: request.Scopes}))
+
+	now = now.Add(delegatedTokenPeriod)
+	require.Value(registry.CreateTokens(t.Context(), []TokenRequest{require.Value(registry.DelegateToken(administrator, request))}))
+	_, err = registry.DelegateToken(administrator, request)
+	require.ErrorCode(t, err, status.Conflict)
 }

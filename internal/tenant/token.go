@@ -33,7 +33,8 @@ const (
 	ScopeMetrics  Scope = "metrics"
 )
 
-var tenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules, ScopeDelete, ScopeTokens}
+// TenantScopes lists the scopes that apply to a tenant.
+var TenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules, ScopeDelete, ScopeTokens}
 
 // A credential, the text that a client sends, is credentialPrefix, the token ID, "_" and a random secret.
 const (
@@ -81,6 +82,17 @@ type CreatedToken struct {
 	Credential string `json:"credential"`
 }
 
+// OIDCActorPrefix precedes the actor in the ID of a Token that stands for an OIDC token, and is not stored.
+const OIDCActorPrefix = "oidc:"
+
+// GetActor returns the audit.Entry.Actor of a request with t. The zero Token stands for a request without one.
+func (t Token) GetActor() string {
+	if t.ID == "" || strings.HasPrefix(t.ID, OIDCActorPrefix) {
+		return cmp.Or(t.ID, "anonymous")
+	}
+	return "token:" + t.ID
+}
+
 // HasScope reports whether t grants scope. ScopeOperator includes ScopeMetrics.
 func (t Token) HasScope(scope Scope) bool {
 	return slices.Contains(t.Scopes, scope) || scope == ScopeMetrics && slices.Contains(t.Scopes, ScopeOperator)
@@ -110,9 +122,9 @@ func (t Token) validate() error {
 		}
 		return nil
 	}
-	isUnknown := func(scope Scope) bool { return !slices.Contains(tenantScopes, scope) }
+	isUnknown := func(scope Scope) bool { return !slices.Contains(TenantScopes, scope) }
 	if len(t.Scopes) == 0 || slices.ContainsFunc(t.Scopes, isUnknown) {
-		return status.Errorf(status.InvalidArgument, "scopes are %q; expected any of %s, or else operator or metrics", t.Scopes, tenantScopes)
+		return status.Errorf(status.InvalidArgument, "scopes are %q; expected any of %s, or else operator or metrics", t.Scopes, TenantScopes)
 	}
 	if err := model.ValidateTenantID(t.Tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
@@ -238,12 +250,15 @@ func (r *Registry) createTokens(ctx context.Context, requests []TokenRequest, co
 	return created, nil
 }
 
+// ErrUnknownToken does not quote the ID, which may be a secret.
+var ErrUnknownToken = status.Errorf(status.NotFound, "no token has this ID")
+
 // RevokeToken invalidates the token id. Revoking a token again succeeds.
 func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 	return r.update(ctx, func(t *transaction) error {
 		stored, exists := t.findToken(id)
 		if !exists {
-			return status.Errorf(status.NotFound, "no token has this ID") // id may be a secret.
+			return ErrUnknownToken
 		}
 		if stored.Revoked.IsZero() {
 			stored.Revoked = time.Now().UTC()
@@ -261,6 +276,11 @@ func (r *Registry) ListTokens(ctx context.Context, tenant string) ([]Token, erro
 	if err := r.Refresh(ctx); err != nil {
 		return nil, err
 	}
+	return r.selectTokens(tenant), nil
+}
+
+// selectTokens is ListTokens for the settings as last read.
+func (r *Registry) selectTokens(tenant string) []Token {
 	tokens := []Token{}
 	for _, current := range r.content.Load().pages {
 		for _, stored := range current.Tokens {
@@ -270,5 +290,5 @@ func (r *Registry) ListTokens(ctx context.Context, tenant string) ([]Token, erro
 		}
 	}
 	slices.SortFunc(tokens, func(a, b Token) int { return a.Created.Compare(b.Created) })
-	return tokens, nil
+	return tokens
 }

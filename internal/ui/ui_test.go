@@ -9,8 +9,9 @@ import (
 
 func TestServeFile(t *testing.T) {
 	mux := http.NewServeMux()
-	mux.HandleFunc(PagePattern, ServeFile)
-	mux.HandleFunc(AssetPattern, ServeFile)
+	serveFile := func(writer http.ResponseWriter, request *http.Request) { ServeFile(writer, request, "") }
+	mux.HandleFunc(PagePattern, serveFile)
+	mux.HandleFunc(AssetPattern, serveFile)
 	for _, testCase := range []struct {
 		path                string
 		expectedStatus      int

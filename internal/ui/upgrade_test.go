@@ -13,7 +13,7 @@ import (
 // A balancer may send each further request to a node of another release, which has other modules under the same URLs.
 func TestPageLoadsTheScriptsOfItsOwnRelease(t *testing.T) {
 	response := httptest.NewRecorder()
-	ServeFile(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
+	ServeFile(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), "")
 	if response.Code != http.StatusOK {
 		t.Fatalf("the page has the status %d, expected 200", response.Code)
 	}

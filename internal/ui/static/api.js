@@ -6,8 +6,9 @@ const lokiPrefix = "loki/api/v1/";
 /** In milliseconds. It is longer than the server's query timeout, whose error names the cause better. */
 const defaultTimeout = 120_000;
 
-function encodeBase64Url(text) {
-  const encoded = btoa(String.fromCharCode(...new TextEncoder().encode(text)));
+/** value is a string or a Uint8Array. */
+export function encodeBase64Url(value) {
+  const encoded = btoa(String.fromCharCode(...(typeof value === "string" ? new TextEncoder().encode(value) : value)));
   return encoded.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 }
 

@@ -9,6 +9,7 @@ import { convertToLogql, setMatcher } from "./logql.js";
 import { trackPosition } from "./position.js";
 import { followRing } from "./ring.js";
 import { showSearch, showWarning } from "./search.js";
+import { getSessionToken, startSignIn } from "./sign_in.js";
 import { readState, resolveRange, views, writeState } from "./state.js";
 import { followUsage } from "./usage.js";
 
@@ -26,6 +27,9 @@ const narrowScreen = matchMedia("(max-width: 800px)");
 
 /** Cancels the requests, timers and workers of the state that is shown. */
 let abortController = new AbortController();
+
+/** The client of the state that is shown. */
+let shownApi;
 
 let savePosition;
 /** Maps each token that has been accepted for reads to its tenant. */
@@ -101,7 +105,8 @@ function showState({ allowsPartial = false, position } = {}) {
   const state = readState();
   const range = position && !state.isLive ? position.range : resolveRange(state);
   savePosition = trackPosition(range, abortController.signal);
-  const api = new ApiClient(state.tenant, tokenInput.value.trim(), abortController.signal);
+  const api = new ApiClient(state.tenant, getSessionToken() ?? tokenInput.value.trim(), abortController.signal);
+  shownApi = api;
   if (allowsPartial) api.reportPartialAnswer = showWarning;
   showControls(state, range);
   showTenant(api);
@@ -167,4 +172,12 @@ narrowScreen.addEventListener("change", collapseLabelsIfNarrow);
 history.scrollRestoration = "manual";
 collapseLabelsIfNarrow();
 tokenInput.value = sessionStorage.getItem(tokenStorageKey) ?? "";
+await startSignIn({
+  hasPastedToken: tokenInput.value !== "",
+  useToken: (token) => {
+    if (tokenTenants.has(shownApi.token)) tokenTenants.set(token, tokenTenants.get(shownApi.token));
+    shownApi.token = token;
+  },
+  showSignedOut: showState,
+});
 showState();

@@ -10,7 +10,7 @@ const timeout = 30_000;
 export const baseTime = Math.floor(Date.now() / 60_000) * 60_000 - 300_000;
 export const baseRange = { start: new Date(baseTime).toISOString(), end: new Date(baseTime + 60_000).toISOString() };
 
-const browser = await chromium.launch({ executablePath: CHROMIUM_PATH });
+export const browser = await chromium.launch({ executablePath: CHROMIUM_PATH });
 after(() => browser.close());
 
 /** Each of values is [offset from baseTime in nanoseconds, line], with optional structured metadata. */
