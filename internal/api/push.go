@@ -47,7 +47,9 @@ func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, ten
 		batching, _ := request.Context().Value(batchingKey{}).(quorum.Batching)
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
-			Body: s.newUploadReader(writer, request.Body), Batching: batching, Mapping: mapping})
+			Body: s.newUploadReader(writer, request.Body), Batching: batching,
+			CloseConnection: func() { httpserver.CloseAfterResponse(writer, request) },
+			Mapping:         mapping})
 	}
 	err = s.makeRetryable(request, err)
 	if code := status.GetCode(err); err != nil {

@@ -47,6 +47,8 @@ type connection struct {
 	isResponding atomic.Bool
 	// hasAbandonedBody makes the first Close linger.
 	hasAbandonedBody atomic.Bool
+	// defaultBufferBytes is the size for restoreBuffer, or 0.
+	defaultBufferBytes atomic.Int64
 	// value holds the result of GetConnectionValue.
 	value atomic.Value
 }
@@ -139,6 +141,7 @@ type trackedBody struct {
 func (b *trackedBody) Read(buffer []byte) (int, error) {
 	if b.byteCount == 0 || b.byteCount >= progressBytes {
 		b.byteCount = 0
+		b.connection.restoreBuffer()
 		b.connection.recordProgress()
 	}
 	b.connection.workingCount.Add(-1)

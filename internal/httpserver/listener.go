@@ -137,6 +137,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 	accepted := &connection{Socket: sched.NewSocket(socket), listener: l}
 	accepted.recordProgress()
+	accepted.defaultBufferBytes.Store(l.refusedBodies.defaultBufferBytes.Load())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.connections[accepted] = struct{}{}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,8 +20,8 @@ const (
 	// lingerTime lets the client read the response before the reset that closing a socket with unread data sends.
 	lingerTime = 500 * time.Millisecond
 	// New connections start with smallBufferBytes for smallBufferTime after an abandoned body. The kernel accepts a body up to the
-	// size of the buffer before a handler can refuse it, and enlarges the buffer once a handler reads.
-	smallBufferBytes = 16 << 10
+	// size of the buffer before a handler can refuse it. A handler that reads the body restores the default size.
+	smallBufferBytes = 6 << 10
 	smallBufferTime  = 10 * time.Second
 )
 
@@ -49,8 +50,9 @@ func DiscardBody(writer http.ResponseWriter, request *http.Request, isRetryable 
 type refusedBodies struct {
 	mutex           sync.Mutex
 	nextDiscardTime time.Time
-	// restoreTimer is nil while new connections have the default buffer.
-	restoreTimer *time.Timer
+	// restoreTimer is nil, and defaultBufferBytes is 0, while new connections have the default buffer.
+	restoreTimer       *time.Timer
+	defaultBufferBytes atomic.Int64
 }
 
 // allowDiscard reports whether a body may be read. contentLength is -1 if it is unknown.
@@ -79,12 +81,27 @@ func (r *refusedBodies) shrinkBuffers(listener *net.TCPListener) {
 		r.restoreTimer.Reset(smallBufferTime)
 		return
 	}
-	defaultBytes := swapInitialBuffer(listener, smallBufferBytes)
+	r.defaultBufferBytes.Store(int64(swapReceiveBuffer(listener, smallBufferBytes)))
 	r.restoreTimer = time.AfterFunc(smallBufferTime, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.restoreTimer.Stop()
 		r.restoreTimer = nil
-		swapInitialBuffer(listener, defaultBytes)
+		swapReceiveBuffer(listener, int(r.defaultBufferBytes.Swap(0)))
 	})
+}
+
+// restoreBuffer gives a connection that started with smallBufferBytes the default size.
+func (c *connection) restoreBuffer() {
+	if byteCount := c.defaultBufferBytes.Swap(0); byteCount > 0 {
+		swapReceiveBuffer(c.TCPConn, int(byteCount))
+	}
+}
+
+// CloseAfterResponse makes the client of request send its next one on a new connection, if that would start with smallBufferBytes.
+func CloseAfterResponse(writer http.ResponseWriter, request *http.Request) {
+	current, isTracked := request.Context().Value(connectionKey{}).(*connection)
+	if isTracked && request.ProtoMajor == 1 && current.listener.refusedBodies.defaultBufferBytes.Load() > 0 {
+		writer.Header().Set("Connection", "close")
+	}
 }

@@ -31,6 +31,9 @@ func startRefusingServer(t *testing.T, certificateFile string) (address string, 
 	results = make(chan uploadResult, 1)
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		result := uploadResult{connection: request.Context().Value(connectionKey{}).(*connection)}
+		if request.URL.RawQuery == "close" {
+			CloseAfterResponse(writer, request)
+		}
 		if request.URL.Path == "/accept" {
 			_, _ = io.Copy(io.Discard, request.Body)
 		} else {
@@ -57,10 +60,10 @@ func TestRepeatedRefusalsLeaveTheirBodiesUnsentAndDeliverTheirStatus(t *testing.
 	body := make([]byte, 240<<10)
 	for _, protocol := range []string{"HTTP/1", "HTTP/1 with TLS", "HTTP/2"} {
 		t.Run(protocol, func(t *testing.T) {
-			transport, scheme, certificateFile, maxBytes := &http.Transport{}, "http", "", int64(2*smallBufferBytes)
+			transport, scheme, certificateFile, maxBytes := &http.Transport{}, "http", "", int64(3*smallBufferBytes)
 			switch protocol {
 			case "HTTP/1 with TLS":
-				scheme, certificateFile, maxBytes = "https", filepath.Join(t.TempDir(), "certificate"), 4*smallBufferBytes
+				scheme, certificateFile, maxBytes = "https", filepath.Join(t.TempDir(), "certificate"), 8*smallBufferBytes
 				transport = writeCertificate(t, certificateFile)
 				transport.ForceAttemptHTTP2 = false
 			case "HTTP/2":
@@ -113,10 +116,16 @@ func TestSmallReceiveBufferGrowsForAnAcceptedBody(t *testing.T) {
 		response.Body.Close()
 		return (<-results).bufferBytes
 	}
+	defaultBytes := upload("/accept?close", 1)
 	upload("/", 1<<20)
 	upload("/", 1<<20)
-	require.Equal(t, smallBufferBytes, upload("/accept", 1))
-	if actual := upload("/accept", 16<<20); actual < 128<<10 {
-		t.Errorf("expected a buffer of at least 128 KiB, actual %d bytes", actual)
+	require.Equal(t, smallBufferBytes, upload("/", 1<<20))
+	if actual := upload("/accept", 1); actual < defaultBytes {
+		t.Errorf("expected a buffer of %d bytes, actual %d", defaultBytes, actual)
 	}
+	if actual := upload("/accept", 32<<20); actual <= defaultBytes {
+		t.Errorf("expected the buffer to grow beyond %d bytes, actual %d", defaultBytes, actual)
+	}
+	upload("/accept?close", 1)
+	require.Equal(t, smallBufferBytes, upload("/", 1<<20))
 }

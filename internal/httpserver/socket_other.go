@@ -3,7 +3,7 @@
 package httpserver
 
 import (
-	"net"
+	"syscall"
 	"time"
 )
 
@@ -11,4 +11,4 @@ func getReceivedBytes(int) int64 { return 0 }
 
 func getReceiveIdleDuration(int) time.Duration { return 0 }
 
-func swapInitialBuffer(*net.TCPListener, int) int { return 0 }
+func swapReceiveBuffer(syscall.Conn, int) int { return 0 }

@@ -47,7 +47,7 @@ type flowResult struct{ storedCount, refusedCount, timeoutCount atomic.Int64 }
 
 func runWindowModel(t *testing.T, test func(*testing.T, *windowModel)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(t, &windowModel{window: NewWindow(4*modelPushBytes, testTargetDelay), server: make(chan struct{}, 1)})
+		test(t, &windowModel{window: NewBurstWindow(4*modelPushBytes, testTargetDelay), server: make(chan struct{}, 1)})
 	})
 }
 
@@ -91,7 +91,6 @@ func (m *windowModel) occupyServer(duration time.Duration) {
 var excessRequest = WindowRequest{Tenant: "burst", Priority: 5, IsExcess: true}
 
 func TestOverloadIsRefusedBeforeTheUploadAndKeepsTheGoodput(t *testing.T) {
-	const capacity = int64(modelLoadTime / modelServiceTime)
 	for _, test := range []struct {
 		request    WindowRequest
 		loadFactor float64
@@ -101,8 +100,10 @@ func TestOverloadIsRefusedBeforeTheUploadAndKeepsTheGoodput(t *testing.T) {
 		{excessRequest, 1.5, 600 * time.Millisecond}, {WindowRequest{Tenant: "baseline"}, 1.5, 0},
 	} {
 		runWindowModel(t, func(t *testing.T, m *windowModel) {
+			m.window.isForBursts = test.request.IsExcess
 			result := m.startFlow(t, test.request, test.loadFactor, test.uploadTime)
 			m.running.Wait()
+			capacity := int64((modelLoadTime - test.uploadTime) / modelServiceTime)
 			stored, refused, timeouts := result.storedCount.Load(), result.refusedCount.Load(), result.timeoutCount.Load()
 			if stored < capacity*95/100 || refused == 0 || timeouts > stored/20 {
 				t.Errorf("%+v: %d of %d pushes were stored, %d refused before the upload, and %d after it", test, stored, capacity, refused, timeouts)
@@ -135,7 +136,7 @@ func TestStallWithinTheCapacityRefusesNothing(t *testing.T) {
 }
 
 func TestSlowExcessYieldsToOnePushUnlessItGetsLessThanItsBaseline(t *testing.T) {
-	window := NewWindow(4*modelPushBytes, testTargetDelay)
+	window := NewBurstWindow(4*modelPushBytes, testTargetDelay)
 	request := WindowRequest{Tenant: "burst", Bytes: modelPushBytes, Priority: 5, IsExcess: true}
 	checkConcurrency := func(priority float64, latency time.Duration, expected int) {
 		t.Helper()
@@ -175,4 +176,26 @@ func TestRetriesReturnAtTheStoredRate(t *testing.T) {
 			t.Fatalf("refusal %d: expected a delay from %s to %s, actual %s", index, minDelay, maxDelay, actual)
 		}
 	}
+}
+
+func TestUploadsFillTheQueueOnlyWhilePushesAreVeryLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, request := NewBurstWindow(4*modelPushBytes, testTargetDelay), excessRequest
+		request.Bytes = modelPushBytes
+		checkUpload := func(latency time.Duration, expected bool) {
+			t.Helper()
+			window.Acquire(t.Context(), request, 0)
+			window.Release(request, latency)
+			if _, actual := window.AdmitUpload(request); actual != expected {
+				t.Errorf("after a latency of %s, expected the admission %t, actual %t", latency, expected, actual)
+			}
+		}
+		for range 1000 {
+			window.AdmitUpload(request)
+		}
+		checkUpload(time.Millisecond, true)
+		checkUpload(time.Second, false)
+		time.Sleep(congestionDuration)
+		checkUpload(time.Millisecond, true)
+	})
 }

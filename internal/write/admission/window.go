@@ -9,7 +9,7 @@ import (
 // baseLatencyPeriod is half of the time for which a Window remembers its lowest latency.
 const baseLatencyPeriod = 30 * time.Second
 
-// Excess pushes that take yieldFactor times the target delay shrink their limit below Window.minBytes, down to one push at a time. A
+// Pushes of bursts that take yieldFactor times the target delay shrink their limit below Window.minBytes, down to one push at a time. A
 // size that follows the number of cores says nothing about the capacity of links and disks.
 const (
 	yieldFactor   = 2
@@ -26,6 +26,7 @@ const (
 type Window struct {
 	minBytes    int64
 	targetDelay time.Duration
+	isForBursts bool
 
 	mutex                 sync.Mutex
 	limitBytes, heldBytes int64
@@ -42,8 +43,8 @@ type Window struct {
 	// long link costs without any queueing.
 	baseLatencies [2]time.Duration
 	periodStart   time.Time
-	// overloadTime is when a push was last refused.
-	overloadTime time.Time
+	// overloadTime is when a push was last refused, and congestionTime when one last made the limit yield.
+	overloadTime, congestionTime time.Time
 }
 
 // WindowRequest describes one push.
@@ -64,6 +65,13 @@ func NewWindow(minBytes int64, targetDelay time.Duration) *Window {
 		minBytes: minBytes, targetDelay: targetDelay, limitBytes: minBytes,
 		tenantBytes: map[string]int64{}, queues: map[string]*tenantQueue{},
 	}
+}
+
+// NewBurstWindow returns a window for the pushes of bursting tenants, which yields to other traffic and refuses early.
+func NewBurstWindow(minBytes int64, targetDelay time.Duration) *Window {
+	w := NewWindow(minBytes, targetDelay)
+	w.isForBursts = true
+	return w
 }
 
 // GetUsage returns the limit and the number of waiting pushes.
@@ -87,7 +95,8 @@ func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	if latency > 0 {
 		// A push can wait for the whole of one sync before its own begins, so twice the base is no queueing yet.
 		switch delay := latency - 2*min(w.baseLatencies[0], w.baseLatencies[1], w.targetDelay*5); {
-		case request.IsExcess && delay > yieldFactor*w.targetDelay:
+		case w.isForBursts && delay > yieldFactor*w.targetDelay:
+			w.congestionTime = time.Now()
 			w.limitBytes = max(w.limitBytes-request.Bytes/2, min(minYieldBytes, w.minBytes))
 		case w.limitBytes < w.minBytes:
 			w.limitBytes = min(w.limitBytes+request.Bytes/2, w.minBytes)

@@ -3,7 +3,6 @@ package admission
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -16,8 +15,10 @@ const (
 	overloadQueueTime = 400 * time.Millisecond
 	// The throughput shows the capacity only once the first waiter has waited for minStandingTime.
 	minStandingTime = 500 * time.Millisecond
-	// An upload counts as queued for at most maxUploadTime. That is below overloadQueueTime, so slow clients cannot fill a queue.
-	maxUploadTime = 250 * time.Millisecond
+	// Uploads count as queued for congestionDuration after a push of a burst was very late. They may then be slow because they fill the
+	// link. Otherwise they fill at most maxUploadShare of a queue, so slow clients cannot leave the window unused.
+	congestionDuration = time.Second
+	maxUploadShare     = 0.5
 	// A timeout lasts tickCount ticks, or overloadTickCount for an excess push that arrives under overload.
 	tickCount         = 10
 	overloadTickCount = 3
@@ -27,8 +28,8 @@ const (
 type tenantQueue struct {
 	// priority is that of the tenant's latest push.
 	priority float64
-	// queuedBytes sums the waiters and the uploads.
-	queuedBytes int64
+	// waitingBytes sums waiters, and uploadingBytes the pushes between AdmitUpload and finishUpload.
+	waitingBytes, uploadingBytes int64
 	// waiters is in arrival order.
 	waiters []*windowWaiter
 }
@@ -51,19 +52,14 @@ func (w *Window) AdmitUpload(request WindowRequest) (finishUpload func(), isAdmi
 		w.overloadTime = now
 		return nil, false
 	}
-	if !w.isOverloadedAt(now) {
+	if !w.isForBursts {
 		return func() {}, true
 	}
-	w.addQueuedBytes(request, request.Bytes)
-	dequeue := sync.OnceFunc(func() {
+	w.updateQueue(request, 0, request.Bytes)
+	return func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.addQueuedBytes(request, -request.Bytes)
-	})
-	timer := time.AfterFunc(maxUploadTime, dequeue)
-	return func() {
-		timer.Stop()
-		dequeue()
+		w.updateQueue(request, 0, -request.Bytes)
 	}, true
 }
 
@@ -77,7 +73,7 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	}
 	w.lastSequence++
 	waiter := &windowWaiter{request, time.Now(), w.lastSequence, make(chan struct{})}
-	queue := w.addQueuedBytes(request, request.Bytes)
+	queue := w.updateQueue(request, request.Bytes, 0)
 	queue.waiters = append(queue.waiters, waiter)
 	w.waiterCount++
 	remainingTicks := tickCount
@@ -122,43 +118,53 @@ func (w *Window) isOverloadedAt(now time.Time) bool {
 	return now.Sub(w.overloadTime) < overloadDuration
 }
 
-// isQueueFull predicts the wait of request. Unless request is excess, it needs a recent timeout as evidence too.
+// isQueueFull predicts the wait of request. Pushes within baselines need a recent refusal as evidence too.
 func (w *Window) isQueueFull(request WindowRequest, now time.Time) bool {
-	isOverloaded := w.isOverloadedAt(now)
 	own := w.queues[request.Tenant]
 	if own == nil {
 		return false
 	}
 	w.released.advance(now)
-	isStanding := len(own.waiters) > 0 && now.Sub(own.waiters[0].startTime) >= minStandingTime && w.released.peak > 0
+	isOverloaded, isCongested := w.isOverloadedAt(now), now.Sub(w.congestionTime) < congestionDuration
+	isStanding := len(own.waiters) > 0 && now.Sub(own.waiters[0].startTime) >= minStandingTime
 	maxBytes := maxQueueTime.Seconds() * w.released.peak
-	if request.IsExcess && isOverloaded {
+	switch {
+	case isOverloaded && request.IsExcess:
 		maxBytes = overloadQueueTime.Seconds() * w.released.current
-	} else if !isOverloaded && (!request.IsExcess || !isStanding) {
+	case isOverloaded, w.isForBursts && maxBytes > 0 && (isStanding || isCongested):
+	default:
 		return false
+	}
+	getQueuedBytes := func(queue *tenantQueue) int64 {
+		if isCongested {
+			return queue.waitingBytes + queue.uploadingBytes
+		}
+		return queue.waitingBytes + min(queue.uploadingBytes, int64(maxBytes*maxUploadShare))
 	}
 	precedingBytes := -max(w.getLimitBytes(request)-w.heldBytes, 0)
 	for _, queue := range w.queues {
 		if queue == own || queue.priority < request.Priority {
-			precedingBytes += queue.queuedBytes
+			precedingBytes += getQueuedBytes(queue)
 		} else if queue.priority == request.Priority {
-			precedingBytes += min(queue.queuedBytes, own.queuedBytes)
+			precedingBytes += min(getQueuedBytes(queue), getQueuedBytes(own))
 		}
 	}
 	return float64(precedingBytes) > maxBytes
 }
 
-// addQueuedBytes returns the queue of the request's tenant.
-func (w *Window) addQueuedBytes(request WindowRequest, byteCount int64) *tenantQueue {
+// updateQueue adds to the sizes of the queue of the request's tenant, and returns that queue.
+func (w *Window) updateQueue(request WindowRequest, waitingBytes, uploadingBytes int64) *tenantQueue {
 	queue := w.queues[request.Tenant]
 	if queue == nil {
 		queue = &tenantQueue{}
 		w.queues[request.Tenant] = queue
 	}
-	if byteCount > 0 {
+	if waitingBytes+uploadingBytes > 0 {
 		queue.priority = request.Priority
 	}
-	if queue.queuedBytes += byteCount; queue.queuedBytes == 0 {
+	queue.waitingBytes += waitingBytes
+	queue.uploadingBytes += uploadingBytes
+	if queue.waitingBytes+queue.uploadingBytes == 0 {
 		delete(w.queues, request.Tenant)
 	}
 	return queue
@@ -168,5 +174,5 @@ func (w *Window) removeWaiter(queue *tenantQueue, index int) {
 	waiter := queue.waiters[index]
 	queue.waiters = slices.Delete(queue.waiters, index, index+1)
 	w.waiterCount--
-	w.addQueuedBytes(waiter.WindowRequest, -waiter.Bytes)
+	w.updateQueue(waiter.WindowRequest, -waiter.Bytes, 0)
 }

@@ -144,7 +144,9 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 	if isStored := err == nil && j.hasEntries; isStored || ctx.Err() != nil {
 		elapsed := time.Since(start)
 		if isStored {
-			window.RecordLatency(elapsed)
+			// A window that has seen only a congested cluster would take its queues for the base latency.
+			d.baselineWindow.RecordLatency(elapsed)
+			d.burstWindow.RecordLatency(elapsed)
 		}
 		latency = max(elapsed-getSizeTime(j.estimateRawBytes()), time.Microsecond)
 	}

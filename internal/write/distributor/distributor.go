@@ -104,7 +104,7 @@ func New(config Config) *Distributor {
 	coreCount := int64(sched.GetCoreCount())
 	d := &Distributor{
 		config:            config,
-		burstWindow:       admission.NewWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
+		burstWindow:       admission.NewBurstWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
 		baselineWindow:    admission.NewWindow(minBaselineWindowBytes*coreCount, baselineTargetDelay),
 		arrivalWindow:     admission.NewWindow(arrivalWindowBytes, 0),
 		tenants:           map[string]*tenantState{},
@@ -151,6 +151,9 @@ type Request struct {
 	// ContentLength is the length of Body, or -1 if it is unknown.
 	ContentLength int64
 	Body          io.Reader
+	// CloseConnection, unless it is nil, is called if the tenant's next push is likely to be refused. The body of that one would cross
+	// the link in vain on a connection whose receive window this push has opened.
+	CloseConnection func()
 	// Batching is the result of WaitForBatch.
 	Batching quorum.Batching
 }
@@ -178,6 +181,9 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	finishUpload, isAdmitted := d.selectWindow(burst).AdmitUpload(j.newWindowRequest(burst))
 	if !isAdmitted {
 		return push.Rejection{}, d.refuseOverload(j, burst)
+	}
+	if request.CloseConnection != nil && d.isSheddable(j) {
+		request.CloseConnection()
 	}
 	body := d.newPushBody(request)
 	defer body.release()
