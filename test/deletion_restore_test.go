@@ -21,18 +21,21 @@ func TestDeletionsSurviveABackupAndCanBeReapplied(t *testing.T) {
 	production.runAdmin(t, "tenant", "set", "acme", "delete_request_cancel_period=1ms").requireExit(0)
 	client.requestDeletion(secretLineQuery)
 	production.runAdmin(t, "tenant", "delete", "gone", "--confirm", "--wait").requireExit(0)
+	restoreBackup := func(name string, arguments ...string) adminResult {
+		return runAdmin(append(arguments, "--from", backups.URL, "--backup=1", "--bucket", production.getPrefix(name).URL)...)
+	}
+	restoreBackup("undone", "restore", "--undo-deletions")
+	restoreBackup("default", "restore")
+	// The flag also works in a repetition.
+	restoreBackup("cluster", "restore", "--undo-deletions")
+	restoreBackup("cluster", "restore", "--deletions-from", production.BucketURL)
 	runAdmin("backup", "--to", backups.URL)
+	restoreBackup("backup", "restore", "--deletions-from", backups.URL)
 
-	for name, source := range map[string]string{"plain": "", "backup": backups.URL, "cluster": production.BucketURL} {
+	for _, name := range []string{"undone", "default", "cluster", "backup"} {
 		restored, expected := production.getPrefix(name), []string{"kept"}
-		arguments := []string{"restore", "--from", backups.URL, "--backup=1", "--bucket", restored.URL}
-		if name != "backup" { // The flag also works in a repetition.
-			runAdmin(arguments...).requireExit(0, "--deletions-from")
-		}
-		if source == "" {
+		if name == "undone" {
 			expected = []string{secretText, "kept"}
-		} else {
-			runAdmin(append(arguments, "--deletions-from", source)...)
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,7 +43,7 @@ func TestDeletionsSurviveABackupAndCanBeReapplied(t *testing.T) {
 			client := cluster.getClient(t, 0, "acme")
 			waitUntil(t, "the cluster answers", func() bool { return client.get("query_range", `query={app="shop"}`).statusCode == http.StatusOK })
 			requireEqual(t, expected, client.queryLines(`{app="shop"}`))
-			if source != "" {
+			if name != "undone" {
 				cluster.runAdmin(t, "tenant", "status", "gone", "--wait").requireExit(0, "is deleted")
 				waitUntil(t, "the restored bucket is erased", func() bool { return cluster.findStoredText(t, secretText) == nil })
 			}

@@ -37,7 +37,8 @@ const (
 
 // DeleteRequest is a deletion with its state.
 type DeleteRequest struct {
-	ID    string `json:"id"`
+	ID string `json:"id"`
+	// Query is empty after EraseQueries.
 	Query string `json:"query"`
 	// Start and End are inclusive, in Unix nanoseconds.
 	Start           int64     `json:"start,string"`
@@ -48,6 +49,8 @@ type DeleteRequest struct {
 	IsIrrevocable bool `json:"irrevocable,omitzero"`
 	// IsProcessed is set when the entries have left the bucket and all disks. It implies IsIrrevocable.
 	IsProcessed bool `json:"processed,omitzero"`
+	// CleanSince, unless it is zero, is a time since which neither the bucket nor a known disk has had the entries.
+	CleanSince time.Time `json:"clean_since,omitzero"`
 	// RulesVersion is set only for the deletion of a tenant. Each earlier version of its rules belongs to a previous owner.
 	RulesVersion uint64 `json:"rules_version,omitzero"`
 	// EarlierRetention is the longest retention that was shortened while the request existed, or 0.
@@ -67,7 +70,7 @@ func newDeleteRequest(deletion model.Deletion, now time.Time, cancelPeriod time.
 // listDeletions returns the deletions of the requests that satisfy isSelected.
 func (l Lifecycle) listDeletions(isSelected func(DeleteRequest) bool) (deletions model.Deletions) {
 	for _, request := range l.DeleteRequests {
-		if isSelected(request) {
+		if isSelected(request) && !request.isErased() {
 			deletions = append(deletions, model.Deletion{
 				Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: request.End}, IsCancelable: !request.IsIrrevocable,
 			})

@@ -16,6 +16,8 @@ const (
 	formatVersion = 4
 	// teamTokenFormat replaces formatVersion in a page with a token of teamTokenFeature, so that no earlier release reads it.
 	teamTokenFormat = 5
+	// queryErasureFormat does the same in an object with a member of QueryErasureFeature.
+	queryErasureFormat = teamTokenFormat
 	// firstChecksumFormat and all later formats, unknown ones included, end each object with the same checksum member.
 	firstChecksumFormat = 3
 
@@ -55,9 +57,11 @@ type root struct {
 	ExpiryHold       pendingFence `json:"expiry_hold,omitzero"`
 	MinExpiryVersion uint64       `json:"min_expiry_version,omitzero"`
 	// UpgradeRingVersion is the version of the ring when suspendedByUpgrade began.
-	UpgradeRingVersion uint64                   `json:"upgrade_ring_version,omitzero"`
-	PendingFence       pendingFence             `json:"pending_fence,omitzero"`
-	Pages              [pageCount]pageReference `json:"pages"`
+	UpgradeRingVersion uint64       `json:"upgrade_ring_version,omitzero"`
+	PendingFence       pendingFence `json:"pending_fence,omitzero"`
+	// Backups is explained in query_erasure.go.
+	Backups [maxBackupRecords]backupRecord `json:"backups,omitzero"`
+	Pages   [pageCount]pageReference       `json:"pages"`
 	// PageVersions replaces Pages in format 1, whose pages have fixed keys and count their own versions.
 	PageVersions [hashedPageCount]uint64 `json:"page_versions,omitzero"`
 }

@@ -52,7 +52,7 @@ func (r *Registry) editTenantRequests(ctx context.Context, tenant string, edit f
 
 // RepeatErasure makes the processed requests of tenant due again, because an entry of one has arrived since.
 func (r *Registry) RepeatErasure(ctx context.Context, tenant string) error {
-	return r.editTenantRequests(ctx, tenant, func(request *DeleteRequest) { request.IsProcessed = false })
+	return r.editTenantRequests(ctx, tenant, (*DeleteRequest).restartRemoval)
 }
 
 // RecordRulesVersion raises the RulesVersion of the request deletionID of tenant.

@@ -33,6 +33,7 @@ func (l Lifecycle) mergeLifecycle(later Lifecycle) Lifecycle {
 		if index := merged.findRequest(request.ID); index < 0 {
 			merged.DeleteRequests = append(merged.DeleteRequests, request)
 		} else if request.IsIrrevocable {
+			request.Query = cmp.Or(request.Query, merged.DeleteRequests[index].Query)
 			merged.DeleteRequests[index] = request
 		} else {
 			merged.DeleteRequests[index].End = request.End // A repetition may have extended it.
@@ -172,11 +173,16 @@ func isRemovalRecord(key string) bool {
 }
 
 // MayLackRequest reports whether tenant, unless it is deleted anyway, may have made a delete request after the backup that the later
-// settings have forgotten. age is the time between both.
+// settings have forgotten, or whose query they have erased. age is the time between both.
 func (s *LaterSettings) MayLackRequest(tenant string, age time.Duration) bool {
 	backup, later := s.backup.getLifecycle(tenant), s.later.getLifecycle(tenant)
 	if deletionID := later.GetTenantDeletionID(); backup.State == StateDeleted || deletionID != "" && deletionID != backup.GetTenantDeletionID() {
 		return false
+	}
+	if slices.ContainsFunc(later.DeleteRequests, func(request DeleteRequest) bool {
+		return request.isErased() && backup.findRequest(request.ID) < 0
+	}) {
+		return true
 	}
 	for setting, version := range s.later.pages[getPageIndex(tenant)].Changes.Versions {
 		if id, isForgotten := strings.CutPrefix(setting, tenant+"/"+forgottenSettingPrefix); isForgotten && version > s.backup.root.Version && backup.findRequest(id) < 0 {
@@ -230,7 +236,7 @@ func (t *transaction) reapplyLifecycle(tenant string, later Lifecycle) {
 // that is processed again. A cancelable request may have been canceled since, so the tenant's cancel period starts again at now.
 func (r *Registry) RestartDeleteRequests(ctx context.Context, now time.Time) error {
 	return r.update(ctx, func(t *transaction) error {
-		t.editRequests(func(request DeleteRequest) bool { return request.IsProcessed }, func(request *DeleteRequest) { request.IsProcessed = false })
+		t.editRequests(func(request DeleteRequest) bool { return request.IsProcessed }, (*DeleteRequest).restartRemoval)
 		for tenant, lifecycle := range t.selectLifecycles(func(request DeleteRequest) bool { return !request.IsIrrevocable }) {
 			requests := slices.Clone(lifecycle.DeleteRequests)
 			for index, request := range requests {

@@ -78,7 +78,7 @@ func listReplacedRequests(current Lifecycle) *[]DeleteRequest {
 // DeleteRequest.Replaced, since it then stands for the earlier requests.
 func (l Lifecycle) ListIrrevocableDeletionsWithTimes() (deletions model.Deletions) {
 	for _, request := range l.DeleteRequests {
-		if !request.IsIrrevocable {
+		if !request.IsIrrevocable || request.isErased() {
 			continue
 		}
 		deletion := model.Deletion{Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: request.End}}

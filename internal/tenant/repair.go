@@ -94,7 +94,7 @@ func (r *Registry) SetExpiryReader(readExpiries ExpiryReader, storedEntries Stor
 // holdExpiriesInRepair commits a hold if stored is the newest root: a node that has the damaged pages in memory still expires
 // entries. With any other root, no node can read a retention.
 func (r *Registry) holdExpiriesInRepair(ctx context.Context, stored document.Snapshot[root], isNewest bool) (document.Snapshot[root], error) {
-	if r.readExpiries == nil || !isNewest || stored.Value.Format != formatVersion {
+	if r.readExpiries == nil || !isNewest || stored.Value.Format < formatVersion {
 		return stored, nil
 	}
 	next := stored.Value

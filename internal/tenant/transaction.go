@@ -137,6 +137,9 @@ func (r *Registry) checkConversion(storedFormat int) error {
 func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []string, err error) {
 	next := &t.root.Value
 	next.header = header{Format: formatVersion, Version: t.root.Version + 1}
+	if next.Backups[0] != (backupRecord{}) {
+		next.Format = queryErasureFormat
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for index, isEdited := range t.isEdited {
 		if !isEdited {
@@ -145,11 +148,14 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 		key := newPageKey(index, next.Version)
 		keys = append(keys, key)
 		next.Pages[index] = pageReference{Key: key, Version: next.Version}
-		t.pages[index].header = next.header
+		t.pages[index].header = header{Format: formatVersion, Version: next.Version}
 		for _, token := range t.pages[index].Tokens {
 			if token.needsTeamFormat() {
 				t.pages[index].Format = teamTokenFormat
 			}
+		}
+		if t.pages[index].needsErasureFormat() {
+			t.pages[index].Format = queryErasureFormat
 		}
 		t.pages[index].Changes.evictOldestChanges()
 		group.Go(func() error {

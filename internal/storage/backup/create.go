@@ -40,6 +40,15 @@ func Create(ctx context.Context, source, target *bucket.Client, publishLines fun
 		return Summary{}, err
 	}
 	header := Inventory{Format: inventoryFormat, ClusterID: cluster.ID, StartTime: startTime}
+	location, err := source.ReadLocation(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	header.Source = &location
+	if err := recordDestination(ctx, source, target, startTime); err != nil {
+		reporter.Printf("Warning: the cluster has no record of this backup: %v. After a later delete request, a restore "+
+			"may have to suspend its tenant.", err)
+	}
 	publishErr := publishLines(ctx, cluster.ID)
 	if publishErr != nil {
 		publishErr = fmt.Errorf("publish the acknowledged lines: %w", publishErr)
@@ -104,6 +113,11 @@ func attemptBackup(ctx context.Context, source, target bucket.Bucket, inventory 
 	}
 	if inventory.ClusterVersion, err = ring.ReadClusterVersion(ctx, source); err != nil {
 		return inventory, err
+	}
+	if inventory.ClusterVersion < sourceLocationFeature.Version {
+		inventory.Source = nil
+	} else if inventory.Source != nil {
+		inventory.Format = locatedInventoryFormat
 	}
 	slices.Sort(inventory.OmittedRoots)
 	if err := commitInventory(ctx, target, inventory); err != nil {

@@ -206,6 +206,6 @@ func TestInventoryFormat(t *testing.T) {
 		inventory.Objects[0].Key = key
 		requireErrorContains(t, decodeChanged(), key)
 	}
-	inventory.Format = incompleteInventoryFormat + 1
+	inventory.Format = locatedInventoryFormat + 1
 	requireErrorIs(t, decodeChanged(), envelope.ErrUnsupportedVersion)
 }

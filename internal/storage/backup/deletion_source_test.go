@@ -27,12 +27,12 @@ func TestDeletionSourceMustRecordEachCancellation(t *testing.T) {
 	inventory, err := readInventory(ctx, backups, 2)
 	requireErrorIs(t, err, nil)
 	checkSource := func(source bucket.Bucket, isTrusted bool) error {
-		_, err := readLaterDeletions(ctx, source, inventoryReader{backups, inventory}, isTrusted)
+		_, err := readLaterDeletions(ctx, source, Newest, inventoryReader{backups, inventory}, isTrusted)
 		return err
 	}
 
 	branch, descendant := backups.openPath("logs/branch"), backups.openPath("logs/descendant")
-	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1}), nil)
+	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1, UndoesDeletions: true}), nil)
 	requireErrorIs(t, tenant.NewRegistry(branch).CancelDeleteRequest(ctx, "acme", addRequest(branch, `{app="b"}`), time.Now(), false), nil)
 	requireErrorContains(t, checkSource(branch, false), requestID)
 	requireErrorIs(t, checkSource(branch, true), nil)
@@ -91,7 +91,7 @@ func TestDeletionSourceMustHaveEachExtensionOfARequest(t *testing.T) {
 		requireErrorIs(t, cluster.createBackup(backups.Client), nil)
 	}
 	branch := backups.openPath("logs/branch")
-	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1}), nil)
+	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1, UndoesDeletions: true}), nil)
 	_, _, err = tenant.NewRegistry(branch).CreateToken(ctx, "other", []tenant.Scope{tenant.ScopeRead}, "")
 	requireErrorIs(t, err, nil)
 	for _, isTrusted := range []bool{false, true} {
@@ -118,7 +118,7 @@ func TestDeletionSourceDoesNotReviveARequestWithoutARecordOfItsCancellation(t *t
 	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
 
 	branch := backups.openPath("logs/branch")
-	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1}), nil)
+	requireErrorIs(t, backups.restoreBackup(branch, RestoreOptions{BackupNumber: 1, UndoesDeletions: true}), nil)
 	laterID := addRequest(branch, "other", now.Add(time.Hour))
 	target, options := backups.openPath("logs/restored"), RestoreOptions{DeletionSource: branch}
 	requireErrorContains(t, backups.restoreBackup(target, options), canceledID)

@@ -25,9 +25,10 @@ type laterDeletions struct {
 	uncertainTenants []string
 }
 
-// readLaterDeletions reads the deletions of the newest backup in source or, without one, those of the cluster whose bucket that is.
+// readLaterDeletions reads the deletions of backup number in source or, without one, those of the cluster whose bucket that is.
 // It refuses a source that does not continue restored. With isTrusted, that needs no proof.
-func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inventoryReader, isTrusted bool) (*laterDeletions, error) {
+func readLaterDeletions(ctx context.Context, source bucket.Bucket, number uint64, restored inventoryReader, isTrusted bool,
+) (*laterDeletions, error) {
 	cluster, err := identity.ReadStatus(ctx, source)
 	if err != nil && !catalog.IsDamage(err) {
 		return nil, err
@@ -37,7 +38,7 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, restored inve
 			"or pass --force if neither remains", cluster.ID, cluster.MoveTarget)
 	}
 	sourceTime, isDescendant := time.Now(), isTrusted
-	if inventory, err := readInventory(ctx, source, Newest); err == nil {
+	if inventory, err := readInventory(ctx, source, number); err == nil {
 		source, cluster.ID, sourceTime = inventoryReader{source, inventory}, inventory.ClusterID, inventory.StartTime
 		isDescendant = isDescendant || hasSharedObject(restored.inventory, inventory)
 	} else if !errors.Is(err, errNoBackup) {
@@ -145,21 +146,21 @@ func restoreDeletions(ctx context.Context, store bucket.Bucket, later *laterDele
 			if err := registry.SuspendTenant(ctx, id); err != nil {
 				return err
 			}
-			reporter.Printf("Warning: tenant %q is suspended, because --deletions-from lacks its delete requests %v without a record of their cancellation. "+
+			reporter.Printf("Warning: tenant %q is suspended, because the later settings lack its delete requests %v without a record of their cancellation. "+
 				"They are omitted. Run 'ringlog admin tenant resume' once its owner is ready to repeat those that were not canceled.", id, requestIDs)
 		}
 		for id, requestIDs := range later.settings.ListPossiblyCanceledRequests() {
 			if err := registry.SuspendTenant(ctx, id); err != nil {
 				return err
 			}
-			reporter.Printf("Warning: tenant %q is suspended, because the delete requests %v of --deletions-from may have been canceled before the backup. "+
+			reporter.Printf("Warning: tenant %q is suspended, because the delete requests %v of the later settings may have been canceled before the backup. "+
 				"They are omitted. Run 'ringlog admin tenant resume' once its owner is ready to repeat those that were not canceled.", id, requestIDs)
 		}
 		for _, id := range later.uncertainTenants {
 			if err := registry.SuspendTenant(ctx, id); err != nil {
 				return err
 			}
-			reporter.Printf("Warning: tenant %q is suspended, because --deletions-from may have forgotten a delete request whose lines "+
+			reporter.Printf("Warning: tenant %q is suspended, because the later settings may have forgotten a delete request whose lines "+
 				"this backup has. Run 'ringlog admin tenant resume' once its owner is ready to repeat such requests.", id)
 		}
 	}

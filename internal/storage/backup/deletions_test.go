@@ -113,7 +113,7 @@ func TestDeletionSourceNeedsNoToken(t *testing.T) {
 	restored, _ := f.requireBackup()
 	restored.ClusterID = "original"
 	checkSource := func(source bucket.Bucket, isTrusted bool) error {
-		_, err := readLaterDeletions(ctx, source, inventoryReader{f.destination, restored}, isTrusted)
+		_, err := readLaterDeletions(ctx, source, Newest, inventoryReader{f.destination, restored}, isTrusted)
 		return err
 	}
 	requireErrorContains(t, checkSource(f.source, false), "another cluster")

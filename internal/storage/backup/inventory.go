@@ -27,6 +27,8 @@ import (
 const (
 	// incompleteInventoryFormat is inventoryFormat with OmittedRoots.
 	inventoryFormat, incompleteInventoryFormat = 1, 2
+	// locatedInventoryFormat adds Source to either.
+	locatedInventoryFormat = 3
 
 	inventoryPrefix = "inventories/"
 	inventorySuffix = ".json.gz"
@@ -124,6 +126,8 @@ type Inventory struct {
 	ClusterID string `json:"cluster_id"`
 	// ClusterVersion was read after the objects, so none has a later format.
 	ClusterVersion version.Cluster `json:"cluster_version,omitzero"`
+	// Source is the bucket of the cluster, or nil.
+	Source *bucket.Location `json:"source,omitempty"`
 	// StartTime precedes the flush, so the backup has every unexpired line that was acknowledged before it.
 	StartTime time.Time `json:"start_time"`
 	Objects   []Entry   `json:"objects"`
@@ -159,7 +163,7 @@ func decodeInventory(data []byte) (inventory Inventory, _ error) {
 		data, err = io.ReadAll(reader)
 	}
 	if err == nil {
-		err = envelope.UnmarshalJSONRange(data, inventoryFormat, incompleteInventoryFormat, &inventory)
+		err = envelope.UnmarshalJSONRange(data, inventoryFormat, locatedInventoryFormat, &inventory)
 	}
 	if errors.Is(err, envelope.ErrUnsupportedVersion) {
 		return Inventory{}, err

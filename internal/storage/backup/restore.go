@@ -23,7 +23,9 @@ type RestoreOptions struct {
 	// It also accepts an Inventory with OmittedRoots.
 	AllowsDamage bool
 	// DeletionSource, unless it is nil, is a cluster's bucket or a destination of backups whose deletions the result also has.
-	DeletionSource bucket.Bucket
+	// The default is the result of findLaterDeletions, unless UndoesDeletions is set.
+	DeletionSource  bucket.Bucket
+	UndoesDeletions bool
 	// IsDeletionSourceTrusted accepts a DeletionSource whose descent from the backup's cluster nothing proves or disproves.
 	IsDeletionSourceTrusted bool
 }
@@ -55,10 +57,13 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 		return Summary{}, "", addDamageAdvice(err)
 	}
 	var later *laterDeletions
-	if options.DeletionSource != nil {
-		later, err = readLaterDeletions(ctx, options.DeletionSource, inventoryReader{source, inventory}, options.IsDeletionSourceTrusted)
-		if err != nil {
+	if restored, isTrusted := (inventoryReader{source, inventory}), options.IsDeletionSourceTrusted; options.DeletionSource != nil {
+		if later, err = readLaterDeletions(ctx, options.DeletionSource, Newest, restored, isTrusted); err != nil {
 			return Summary{}, "", fmt.Errorf("read the deletions of --deletions-from: %w", err)
+		}
+	} else if !options.UndoesDeletions {
+		if later, err = findLaterDeletions(ctx, restored, target, isTrusted, reporter); err != nil {
+			return Summary{}, "", err
 		}
 	}
 	sourceName := fmt.Sprintf(restoreSourceFormat, inventory.Number, inventory.ClusterID, inventory.StartTime.Format(time.RFC3339),

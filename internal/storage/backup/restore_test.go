@@ -32,10 +32,14 @@ type servedBucket struct {
 }
 
 func startBucket(t *testing.T) *servedBucket {
+	return startBucketWithCredentials(t, filepath.Join(t.TempDir(), "credentials"))
+}
+
+func startBucketWithCredentials(t *testing.T, credentialsFile string) *servedBucket {
 	if testing.Short() {
 		t.Skip("each write to the object store is synced")
 	}
-	b := &servedBucket{t: t, credentialsFile: filepath.Join(t.TempDir(), "credentials")}
+	b := &servedBucket{t: t, credentialsFile: credentialsFile}
 	b.remainingWrites.Store(math.MaxInt64)
 	handler := objstoretest.NewHandler(t, b.credentialsFile)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

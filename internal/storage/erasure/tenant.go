@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
+	"ringlog/internal/ring"
 	"ringlog/internal/storage/layout"
 	"ringlog/internal/storage/purge"
 	"ringlog/internal/tenant"
@@ -121,6 +122,7 @@ func (s *Service) sweepTenant(ctx context.Context, task tenantTask) (removedCoun
 	if err != nil {
 		return 0, err
 	}
+	swept := s.config.Settings.GetLifecycle(task.Tenant)
 	job := purge.Job{Tenant: task.Tenant, IsForced: task.IsForced, DeletionDelay: task.DeletionDelay}
 	if job.Deletions, job.CheckPrecondition, err = s.config.Settings.ReadRemovableDeletions(ctx, task.Tenant, now); err != nil {
 		return 0, err
@@ -144,8 +146,17 @@ func (s *Service) sweepTenant(ctx context.Context, task tenantTask) (removedCoun
 	if s.config.Settings.GetLifecycle(task.Tenant).State == tenant.StateDeleted {
 		err = errors.Join(err, s.config.DeleteTenant(ctx, task.Tenant))
 	}
+	if err == nil && canEraseQueries(s.config.Rings.Current()) {
+		err = s.config.Settings.EraseQueries(ctx, task.Tenant, swept, now)
+	}
 	if err != nil {
 		return removedCount, err
 	}
 	return removedCount, s.config.Settings.RemoveExpiredRequests(ctx, task.Tenant, now)
+}
+
+// canEraseQueries is false while a node may return with a disk that no pass has erased, and upload its entries.
+func canEraseQueries(current *ring.Ring) bool {
+	return current != nil && current.GetClusterVersion() >= tenant.QueryErasureFeature.Version &&
+		current.CheckReadable() == nil && len(current.GetServingNodes()) == len(current.Nodes)
 }

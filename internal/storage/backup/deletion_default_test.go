@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/model"
+	"ringlog/internal/require"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/tenant"
+)
+
+const secretQuery = `{app="a"} |= "hunter2"`
+
+// deleteSecret adds a request of tenant acme, and processes it.
+func (c servedCluster) deleteSecret() {
+	ctx := c.t.Context()
+	store, err := tenant.NewStore(tenant.Config{Bucket: c})
+	require.NoError(c.t, err)
+	_, err = store.AddDeleteRequest(ctx, "acme", model.Deletion{Query: secretQuery, TimeRange: model.TimeRange{Max: 1}}, time.Now())
+	require.NoError(c.t, err)
+	started, err := store.StartErasure(ctx, time.Now().Add(48*time.Hour))
+	require.NoError(c.t, err)
+	require.NoError(c.t, store.FinishErasure(ctx, started))
+}
+
+func readLifecycle(t *testing.T, store bucket.Bucket) tenant.Lifecycle {
+	registry := tenant.NewRegistry(store)
+	require.NoError(t, registry.Refresh(t.Context()))
+	return registry.GetLifecycle("acme")
+}
+
+// sweepAt reports whether an object of the cluster still has the secret after a sweep at now.
+func (c servedCluster) sweepAt(now time.Time) (hasSecret bool) {
+	registry := tenant.NewRegistry(c)
+	require.NoError(c.t, registry.Refresh(c.t.Context()))
+	require.NoError(c.t, registry.EraseQueries(c.t.Context(), "acme", registry.GetLifecycle("acme"), now))
+	for _, data := range readObjects(c.t, c) {
+		hasSecret = hasSecret || strings.Contains(data, "hunter2")
+	}
+	return hasSecret
+}
+
+func startCurrentCluster(t *testing.T) servedCluster {
+	cluster := startCluster(t)
+	current := ringtest.Modify(t, ringtest.NewRing(t, ringtest.NewNodes(3)), func(state *ring.State) {
+		state.ClusterVersion = tenant.QueryErasureFeature.Version
+	})
+	data, err := current.Encode()
+	require.NoError(t, err)
+	require.NoError(t, cluster.Put(t.Context(), ring.Key, data))
+	return cluster
+}
+
+func TestRestoreAppliesTheLatestAvailableDeletionsByDefault(t *testing.T) {
+	t.Parallel()
+	cluster, backups := startCurrentCluster(t), startBucket(t)
+	countRequests := func(options RestoreOptions) int {
+		target := startBucketWithCredentials(t, cluster.credentialsFile).Client
+		options.BackupNumber = 1
+		require.NoError(t, backups.restoreBackup(target, options))
+		return len(readLifecycle(t, target).ListIrrevocableDeletions())
+	}
+	require.NoError(t, cluster.createBackup(backups.Client))
+	cluster.deleteSecret()
+	require.Equal(t, 1, countRequests(RestoreOptions{}))
+	require.Equal(t, 0, countRequests(RestoreOptions{UndoesDeletions: true}))
+
+	// The original is lost, and the newest backup is corrupt.
+	require.NoError(t, cluster.createBackup(backups.Client))
+	require.NoError(t, backups.Put(t.Context(), formatInventoryKey(3), []byte("corrupt")))
+	for key := range readObjects(t, cluster) {
+		require.NoError(t, cluster.Delete(t.Context(), key))
+	}
+	require.Equal(t, 1, countRequests(RestoreOptions{}))
+}
+
+func TestQueryOfAProcessedRequestStaysOnlyWhileABackupNeedsIt(t *testing.T) {
+	t.Parallel()
+	cluster, backups, ctx, later := startCurrentCluster(t), startBucket(t), t.Context(), time.Now().Add(25*time.Hour)
+	require.NoError(t, cluster.createBackup(backups.Client))
+	cluster.deleteSecret()
+	require.Equal(t, true, cluster.sweepAt(time.Now()))
+	require.Equal(t, true, cluster.sweepAt(later))
+
+	// As after a prune and the next backup.
+	location, err := backups.ReadLocation(ctx)
+	require.NoError(t, err)
+	require.NoError(t, tenant.NewRegistry(cluster).RecordBackups(ctx, hashLocation(location), time.Now().Add(time.Hour)))
+	require.Equal(t, true, cluster.sweepAt(time.Now().Add(23*time.Hour)))
+	require.Equal(t, false, cluster.sweepAt(later))
+	lifecycle := readLifecycle(t, cluster)
+	require.Equal(t, []int{1, 0}, []int{len(lifecycle.DeleteRequests), len(lifecycle.ListIrrevocableDeletionsWithTimes())})
+
+	// A backup of which the cluster has no record serves none of the deleted lines either.
+	target := startBucketWithCredentials(t, cluster.credentialsFile).Client
+	require.NoError(t, backups.restoreBackup(target, RestoreOptions{}))
+	require.Equal(t, tenant.StateSuspended, readLifecycle(t, target).State)
+}
