@@ -5,8 +5,6 @@ resources:
   - statefulset.yaml
   - services.yaml
   - disruption-budget.yaml
-# For HTTPS:
-# components: [tls]
 images:
   - name: ringlog
     newName: registry.example.com/ringlog

@@ -51,6 +51,8 @@ spec:
             - --bucket=$(BUCKET)
             - --bucket-credentials-file=/secrets/bucket-credentials
             - --operator-token-file=/secrets/operator-token
+            - --tls-cert-file=/tls/tls.crt
+            - --tls-key-file=/tls/tls.key
             - --config=/config/limits.yaml
             - --memory-limit=2GiB
           env:
@@ -79,6 +81,7 @@ spec:
               containerPort: 9095
           readinessProbe:
             httpGet:
+              scheme: HTTPS
               path: /ready
               port: http
             periodSeconds: 2
@@ -113,6 +116,9 @@ spec:
             - name: secrets
               mountPath: /secrets
               readOnly: true
+            - name: tls
+              mountPath: /tls
+              readOnly: true
       volumes:
         - name: config
           configMap:
@@ -120,6 +126,10 @@ spec:
         - name: secrets
           secret:
             secretName: ringlog
+            defaultMode: 0440
+        - name: tls
+          secret:
+            secretName: ringlog-tls
             defaultMode: 0440
   volumeClaimTemplates:
     - metadata:
