@@ -16,11 +16,19 @@ const (
 	// ClassQuery is for the listings and tasks of queries. It is a second connection of ClassBulk, on which they do not wait
 	// behind records and objects.
 	ClassQuery
+	// ClassExcess is for the records and pushes of tenants above their baselines. It is a second connection of ClassWrite, so that those
+	// of other tenants do not wait behind them.
+	ClassExcess
 	classCount
 )
 
 // getWireClass returns the class in the preface of a connection of c.
-func (c Class) getWireClass() Class { return min(c, ClassBulk) }
+func (c Class) getWireClass() Class {
+	if c == ClassExcess {
+		return ClassWrite
+	}
+	return min(c, ClassBulk)
+}
 
 // Method identifies a remote procedure. methods.go lists all of them.
 type Method struct {

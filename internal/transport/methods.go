@@ -18,7 +18,7 @@ var (
 	MethodExchange     = Method{ID: 201, Class: ClassControl} // exchangeRequest, none
 	MethodFetch        = Method{ID: 202, Class: ClassBulk}    // fetchRequest, replica.Fetched
 	MethodList         = Method{ID: 203, Class: ClassQuery}   // listRequest, listResponse
-	MethodAppendExcess = Method{ID: 204, Class: ClassWrite}   // MethodAppend for a record with IsAboveBaseline
+	MethodAppendExcess = Method{ID: 204, Class: ClassExcess}  // MethodAppend for a record with IsAboveBaseline
 )
 
 // Methods of write/distributor.
