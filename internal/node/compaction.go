@@ -196,7 +196,7 @@ func callNode[Response, Request any](ctx context.Context, s *services, node mode
 // callPeer is callNode for a node whose address is known.
 func callPeer[Response, Request any](ctx context.Context, s *services, peer model.Peer, method transport.Method, request Request,
 ) (response Response, err error) {
-	return transport.CallTypedWhileHealthy[Response](ctx, s.client, peer, method, request)
+	return transport.CallTypedIfHealthy[Response](ctx, s.client, peer, method, request)
 }
 
 // DropNotices asks every ingester to publish, which for an object that a ledger lists only drops the notice. The

@@ -41,11 +41,7 @@ func (s *services) forwardChange(ctx context.Context, request []byte) (response 
 		return nil, tenant.ErrNotForwarded
 	}
 	owner := candidates[index].GetPeer()
-	err = s.client.CallWhileHealthy(ctx, owner, func(ctx context.Context) (err error) {
-		response, err = s.client.Call(ctx, owner, transport.MethodCommitSettings, request)
-		return err
-	})
-	return response, err
+	return s.client.Call(ctx, owner, transport.MethodCommitSettings, request)
 }
 
 // ListTenantsWithData implements api.Node. It follows the lines, from the replicas to the manifests, so it misses none that move.

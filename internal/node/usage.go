@@ -97,7 +97,7 @@ func (s *services) MeasureBatch(ctx context.Context, tenantIDs []string) (result
 	err = status.Errorf(status.Unavailable, "no node with the role compactor is reachable")
 	for _, owner := range s.listUsageOwners(tenantIDs[0]) {
 		callCtx, cancel := context.WithTimeout(ctx, measureBatchTimeout)
-		result, err = transport.CallTypedWhileHealthy[usage.BatchResult](callCtx, s.client, owner.GetPeer(), transport.MethodMeasureTenants, tenantIDs)
+		result, err = transport.CallTypedIfHealthy[usage.BatchResult](callCtx, s.client, owner.GetPeer(), transport.MethodMeasureTenants, tenantIDs)
 		if cancel(); err == nil {
 			break
 		}

@@ -86,7 +86,7 @@ func (r *Ruler) requestListing(ctx context.Context, peer model.Peer, knownDigest
 	if peer.ID == r.config.NodeID {
 		return r.serveListing(ctx, knownDigest)
 	}
-	return transport.CallTypedWhileHealthy[listing](ctx, r.config.Client, peer, transport.MethodListRules, knownDigest)
+	return transport.CallTypedIfHealthy[listing](ctx, r.config.Client, peer, transport.MethodListRules, knownDigest)
 }
 
 // fetchListing asks the nodes that list for all, and lists by itself if they fail. So does a process that has just started, since

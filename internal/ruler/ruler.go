@@ -111,7 +111,7 @@ func New(config Config) *Ruler {
 		tenants: tenantList{isListed: map[string]bool{}}, copies: heldCopies{byTenant: map[string]heldCopy{}},
 	}
 	r.requestCopies = func(ctx context.Context, peer model.Peer, request copyRequest) (map[string]encodedCopy, error) {
-		return transport.CallTypedWhileHealthy[map[string]encodedCopy](ctx, r.config.Client, peer, transport.MethodGetRuleCopies, request)
+		return transport.CallTypedIfHealthy[map[string]encodedCopy](ctx, r.config.Client, peer, transport.MethodGetRuleCopies, request)
 	}
 	r.askCandidate = func(ctx context.Context, peer model.Peer, canReadBucket bool) (bool, error) {
 		return callPeer[bool](ctx, r, peer, transport.MethodCanEvaluateRules, canReadBucket)

@@ -20,10 +20,7 @@ import (
 	"ringlog/internal/version"
 )
 
-const (
-	defaultIdleTimeout = time.Minute
-	healthPollInterval = 200 * time.Millisecond
-)
+const defaultIdleTimeout = time.Minute
 
 var (
 	errClientClosed = errors.New("the RPC client is closed")
@@ -67,14 +64,12 @@ type Client struct {
 
 	mutex sync.RWMutex
 	// links is nil after Close.
-	links     map[linkKey]*link
+	links     map[model.Peer]peerLinks
 	idleTimer *time.Timer
 }
 
-type linkKey struct {
-	peer  model.Peer
-	class Class
-}
+// peerLinks holds the links to one peer by class. An unused class has nil.
+type peerLinks [classCount]*link
 
 // NewClient returns a client, which must be closed.
 func NewClient(config ClientConfig) *Client {
@@ -88,7 +83,7 @@ func NewClient(config ClientConfig) *Client {
 	metrics := promauto.With(config.Registerer)
 	c := &Client{
 		config: config,
-		links:  map[linkKey]*link{},
+		links:  map[model.Peer]peerLinks{},
 		openConnections: metrics.NewGauge(prometheus.GaugeOpts{
 			Name: "ringlog_rpc_connections", Help: "Open outgoing RPC connections."}),
 		newLinks: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -111,7 +106,7 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.idleTimer.Stop()
-	for _, l := range c.links {
+	for l := range c.iterateLinks {
 		l.close()
 	}
 	c.links = nil
@@ -157,61 +152,14 @@ func (c *Client) Send(peer model.Peer, method Method, timeout time.Duration, don
 	r.startTimer()
 }
 
-// IsHealthy reports false if a connection to peer has failed, or has been silent for a second while a reply was
-// due. The client then probes the peer until it answers. A peer that was not used recently counts as healthy.
-func (c *Client) IsHealthy(peer model.Peer) bool {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for class := range classCount {
-		if l := c.links[linkKey{peer, class}]; l != nil && l.isUnhealthy.Load() {
-			l.markUsed() // Keep probing while callers avoid the peer.
-			return false
-		}
-	}
-	return true
-}
-
 // Reconnect begins a new attempt for each failed connection to peer. Until such an attempt, requests fail at once, also if
 // peer is back. Call it before a request whose failure is taken as proof that peer is unreachable.
 func (c *Client) Reconnect(peer model.Peer) {
-	for class := range classCount {
-		c.mutex.RLock()
-		l := c.links[linkKey{peer, class}]
-		c.mutex.RUnlock()
+	for _, l := range c.getPeerLinks(peer) {
 		if l != nil {
 			l.skipReconnectDelay()
 		}
 	}
-}
-
-// WithHealthCheck returns a context for calls to peer that is canceled once peer is unhealthy, which it checks after
-// each interval. The caller must call cancel.
-func (c *Client) WithHealthCheck(parent context.Context, peer model.Peer, interval time.Duration) (ctx context.Context, cancel func()) {
-	ctx, cancelContext := context.WithCancel(parent)
-	var checkHealth func()
-	checkHealth = func() {
-		if !c.IsHealthy(peer) {
-			cancelContext()
-		} else if ctx.Err() == nil {
-			time.AfterFunc(interval, checkHealth)
-		}
-	}
-	firstCheck := time.AfterFunc(interval, checkHealth)
-	return ctx, func() {
-		firstCheck.Stop()
-		cancelContext()
-	}
-}
-
-// CallWhileHealthy cancels call once peer stops responding to the transport.
-func (c *Client) CallWhileHealthy(ctx context.Context, peer model.Peer, call func(context.Context) error) error {
-	callContext, cancel := c.WithHealthCheck(ctx, peer, healthPollInterval)
-	defer cancel()
-	err := call(callContext)
-	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
-		return status.Errorf(status.Unavailable, "the node at %s does not respond", peer.Address)
-	}
-	return err
 }
 
 // Connect begins to open the connection to peer that method uses, or marks it as used. It does not block.
@@ -222,11 +170,9 @@ func (c *Client) Connect(peer model.Peer, method Method) {
 // SelectProbeClass returns ClassControl, unless that would need a handshake with peer beside that of a new connection of another class.
 // Such a connection has no backlog, and is often the very reason for which a call is late.
 func (c *Client) SelectProbeClass(peer model.Peer) Class {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for class := range classCount {
-		if l := c.links[linkKey{peer, class}]; l != nil && (class == ClassControl || time.Since(l.creationTime) < dialTimeout) {
-			return class
+	for _, l := range c.getPeerLinks(peer) {
+		if l != nil && (l.class == ClassControl || time.Since(l.creationTime) < dialTimeout) {
+			return l.class
 		}
 	}
 	return ClassControl
@@ -234,10 +180,7 @@ func (c *Client) SelectProbeClass(peer model.Peer) Class {
 
 // IsConnected reports whether a request of class would go to peer without first waiting for a new connection.
 func (c *Client) IsConnected(peer model.Peer, class Class) bool {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	l := c.links[linkKey{peer, class}]
-	return l != nil && l.isEstablished.Load()
+	return c.getPeerLinks(peer)[class].isConnected()
 }
 
 // startRequest starts r or fails it, and returns nil. If the send queue is full, it does neither, and returns a
@@ -271,9 +214,8 @@ func (c *Client) countPayloadBytes(peer model.Peer, byteCount int) {
 
 // getLink marks the link as used while it holds mutex, so removeIdleLinks keeps it for another IdleTimeout.
 func (c *Client) getLink(peer model.Peer, method Method) (*link, error) {
-	key := linkKey{peer, method.Class}
 	c.mutex.RLock()
-	l := c.links[key]
+	l := c.links[peer][method.Class]
 	if l != nil {
 		l.markUsed()
 		c.mutex.RUnlock()
@@ -285,9 +227,11 @@ func (c *Client) getLink(peer model.Peer, method Method) (*link, error) {
 	if c.links == nil {
 		return nil, errClientClosed
 	}
-	if l = c.links[key]; l == nil {
-		l = newLink(c, key)
-		c.links[key] = l
+	links := c.links[peer]
+	if l = links[method.Class]; l == nil {
+		l = newLink(c, peer, method.Class)
+		links[method.Class] = l
+		c.links[peer] = links
 		c.newLinks.WithLabelValues(strconv.Itoa(int(method.ID))).Inc()
 	}
 	l.markUsed()
@@ -300,11 +244,37 @@ func (c *Client) removeIdleLinks() {
 	if c.links == nil {
 		return
 	}
-	for key, l := range c.links {
+	for l := range c.iterateLinks {
 		if !l.wasUsed.Swap(false) && !l.hasPendingRequests() {
-			l.close()
-			delete(c.links, key)
+			c.removeLink(l)
 		}
 	}
 	c.idleTimer.Reset(c.config.IdleTimeout)
+}
+
+func (c *Client) getPeerLinks(peer model.Peer) peerLinks {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.links[peer]
+}
+
+// iterateLinks requires mutex.
+func (c *Client) iterateLinks(yield func(*link) bool) {
+	for _, links := range c.links {
+		for _, l := range links {
+			if l != nil && !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// removeLink requires mutex.
+func (c *Client) removeLink(l *link) {
+	l.close()
+	links := c.links[l.peer]
+	links[l.class] = nil
+	if c.links[l.peer] = links; links == (peerLinks{}) {
+		delete(c.links, l.peer)
+	}
 }

@@ -6,9 +6,9 @@
 //
 // # Failure detection and limits
 //
-//   - 0.2 s of silence while a reply is due: The client sends a ping.
-//   - 1 s of silence, or a failed connection: The node is unhealthy until it next sends anything.
-//   - 4 s of silence: The client closes the connection and fails its requests with 503.
+//   - 0.2 s of silence while a reply is due: The client sends a ping, and from 0.4 s on also on the control connection.
+//   - 1 s of silence on all connections, or a failed one: The node is unhealthy until it answers. Running calls continue.
+//   - 4 s of silence on all connections, or 10 s on one: The client closes the connection and fails its requests with 503.
 //   - No connection: Requests fail at once with 503. The client reconnects after 10 ms, doubling up to 0.8 s.
 //   - 16 MiB of unsent requests on a connection: Send fails with 503; Call waits until its deadline.
 //   - 16 MiB of unsent replies on a connection: The server stops reading from it.

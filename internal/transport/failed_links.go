@@ -19,13 +19,12 @@ func (c *Client) removeExcessFailedLink(l *link) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	failedCount := 0
-	for _, other := range c.links {
+	for other := range c.iterateLinks {
 		if other.isUnhealthy.Load() {
 			failedCount++
 		}
 	}
-	if failedCount > maxUnusedFailedLinks && c.links[l.key] == l && !l.wasUsedSinceFailure.Load() {
-		l.close()
-		delete(c.links, l.key)
+	if failedCount > maxUnusedFailedLinks && c.links[l.peer][l.class] == l && !l.wasUsedSinceFailure.Load() {
+		c.removeLink(l)
 	}
 }

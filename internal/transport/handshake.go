@@ -67,8 +67,8 @@ func (l *link) performHandshake(c *clientConnection, socket net.Conn) (*stream, 
 	if err != nil {
 		return nil, err
 	}
-	if server.NodeID != l.key.peer.ID {
-		return nil, fmt.Errorf("the peer has a certificate of node %.253q: expected node %q", server.NodeID, l.key.peer.ID)
+	if server.NodeID != l.peer.ID {
+		return nil, fmt.Errorf("the peer has a certificate of node %.253q: expected node %q", server.NodeID, l.peer.ID)
 	}
 	if err := config.AuthorizePeer(c.ctx, server, c.fail); err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (l *link) performHandshake(c *clientConnection, socket net.Conn) (*stream, 
 }
 
 func (l *link) exchangePrefaces(c *clientConnection, stream net.Conn) error {
-	expected := newPreface(l.key.class.getWireClass(), l.client.config.ClusterID, l.key.peer.ID, l.client.config.Versions)
+	expected := newPreface(l.class.getWireClass(), l.client.config.ClusterID, l.peer.ID, l.client.config.Versions)
 	var actual preface
 	_, err := stream.Write(expected.encode())
 	if err == nil {

@@ -9,30 +9,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
-// Silence is counted in watchdog ticks, not in elapsed time, so a pause of this process does not count against a peer.
 const (
-	watchdogInterval = 200 * time.Millisecond
-	unhealthyTicks   = 5
-	// disconnectTicks is short because, after a network partition heals, a new connection is faster than TCP's
-	// retransmission backoff.
-	disconnectTicks = 20
-
 	dialTimeout       = 2 * time.Second
 	minReconnectDelay = 10 * time.Millisecond
 	maxReconnectDelay = 800 * time.Millisecond
 )
 
-var errPeerSilent = fmt.Errorf("no reply for %v", disconnectTicks*watchdogInterval)
-
 // link keeps one connection of one class to one peer, and reconnects until it is closed.
 type link struct {
 	client       *Client
-	key          linkKey
+	peer         model.Peer
+	class        Class
 	close        context.CancelFunc
 	creationTime time.Time
 	// wasUsed is cleared by each idle check, and wasUsedSinceFailure by each failure.
@@ -40,8 +33,8 @@ type link struct {
 	isUnhealthy                  atomic.Bool
 	// isEstablished is set from the end of a handshake until that connection fails.
 	isEstablished atomic.Bool
-	// hasReceived is cleared by each watchdog tick.
-	hasReceived atomic.Bool
+	// receiveCount increases with each frame, and with each part of a large payload.
+	receiveCount atomic.Uint64
 	// reconnectSignal ends the delay before the next connection attempt.
 	reconnectSignal wait.Signal
 	// loadReport is the last one. Only the goroutine that reads replies uses it.
@@ -64,23 +57,24 @@ type clientConnection struct {
 	fail  context.CancelCauseFunc
 	queue *sendQueue
 
-	// The link's mutex guards these fields. The watchdog runs only while a reply is due.
-	watchdog        *time.Timer
-	isWatchdogArmed bool
-	silentTicks     int
-	// hasAbandonedRequest keeps the watchdog running after a request whose timeout is shorter than a tick.
-	hasAbandonedRequest bool
+	// The link's mutex guards these fields.
+	watchdog watchdog
 	// peerVersions is zero until the handshake, which checks it for the requests that are queued by then.
 	peerVersions version.Range
 }
 
-func newLink(client *Client, key linkKey) *link {
+func newLink(client *Client, peer model.Peer, class Class) *link {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	l := &link{client: client, key: key, pending: map[uint64]*request{}, reconnectSignal: wait.NewSignal(), close: func() { cancel(errClientClosed) }}
-	l.creationTime = time.Now()
+	l := &link{
+		client: client, peer: peer, class: class, close: func() { cancel(errClientClosed) }, creationTime: time.Now(),
+		pending: map[uint64]*request{}, reconnectSignal: wait.NewSignal(),
+	}
 	go l.maintainConnection(ctx, l.openConnection(ctx))
 	return l
 }
+
+// isConnected accepts a nil link.
+func (l *link) isConnected() bool { return l != nil && l.isEstablished.Load() }
 
 // send queues r. If the queue is full, it instead returns a channel that is closed when there is space.
 func (l *link) send(r *request, parts [][]byte) (spaceAvailable <-chan struct{}, err error) {
@@ -112,7 +106,7 @@ func (l *link) cancelRequest(id uint64) {
 	defer l.mutex.Unlock()
 	if _, found := l.pending[id]; found {
 		delete(l.pending, id)
-		l.connection.hasAbandonedRequest = true
+		l.connection.watchdog.hasAbandonedRequest = true
 		l.connection.queue.push(frameHeader{kind: kindCancel, requestID: id})
 	}
 }
@@ -132,7 +126,7 @@ func (l *link) hasPendingRequests() bool {
 }
 
 func (l *link) openConnection(ctx context.Context) *clientConnection {
-	c := &clientConnection{queue: newSendQueue(l.client.config.MaxQueueBytes, newConnectionMemory(l.client.config.Memory, fmt.Sprint(l.key)))}
+	c := &clientConnection{queue: newSendQueue(l.client.config.MaxQueueBytes, newConnectionMemory(l.client.config.Memory, fmt.Sprint(l.peer, l.class)))}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -187,7 +181,7 @@ func (l *link) closeConnection(c *clientConnection, cause error, delayEnded chan
 	l.mutex.Lock()
 	pending := l.pending
 	l.connection, l.lastErr, l.delayEnded, l.pending = nil, err, delayEnded, map[uint64]*request{}
-	c.watchdog.Stop()
+	c.watchdog.timer.Stop()
 	l.mutex.Unlock()
 	c.queue.close()
 	for _, r := range pending {
@@ -202,7 +196,7 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 
 // runConnection dials, then reads replies until c fails.
 func (l *link) runConnection(c *clientConnection) error {
-	socket, err := l.client.config.Dial(c.ctx, l.key.peer.Address)
+	socket, err := l.client.config.Dial(c.ctx, l.peer.Address)
 	if err != nil {
 		return err
 	}
@@ -242,69 +236,9 @@ func (l *link) receiveFrame(reader *frameReader) error {
 	if err := reader.readPayload(payload); err != nil {
 		return err
 	}
-	l.client.countPayloadBytes(l.key.peer, len(payload))
+	l.client.countPayloadBytes(l.peer, len(payload))
 	if r := l.takeRequest(header.requestID); r != nil {
 		r.finish(decodeReply(header.kind, payload))
 	}
 	return nil
-}
-
-func (l *link) markReceived() {
-	l.hasReceived.Store(true)
-	if l.isUnhealthy.CompareAndSwap(true, false) {
-		l.client.config.Logger.Info("RPC peer is reachable again", "peer", l.key.peer.ID, "address", l.key.peer.Address, "class", l.key.class)
-	}
-}
-
-// markUnhealthy reports whether the link was healthy.
-func (l *link) markUnhealthy(cause error) bool {
-	changed := l.isUnhealthy.CompareAndSwap(false, true)
-	if changed {
-		l.client.config.Logger.Warn("RPC peer is unreachable", "peer", l.key.peer.ID, "address", l.key.peer.Address, "class", l.key.class, "error", cause)
-	}
-	return changed
-}
-
-// armWatchdog requires mutex.
-func (l *link) armWatchdog(c *clientConnection) {
-	if c.isWatchdogArmed {
-		return
-	}
-	c.isWatchdogArmed = true
-	l.hasReceived.Store(false)
-	if c.watchdog == nil {
-		c.watchdog = time.AfterFunc(watchdogInterval, func() { l.checkSilence(c) })
-	} else {
-		c.watchdog.Reset(watchdogInterval)
-	}
-}
-
-// checkSilence is one watchdog tick. A ping distinguishes a slow handler from an unreachable peer.
-func (l *link) checkSilence(c *clientConnection) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.connection != c {
-		return
-	}
-	if l.hasReceived.Swap(false) {
-		c.silentTicks = 0
-		// A frame that raced with the previous tick may have left the link marked unhealthy.
-		l.isUnhealthy.Store(false)
-		if len(l.pending) == 0 && !c.hasAbandonedRequest {
-			c.isWatchdogArmed = false
-			return
-		}
-		c.hasAbandonedRequest = false
-	} else {
-		c.silentTicks++
-	}
-	switch c.silentTicks {
-	case 1:
-		c.queue.push(frameHeader{kind: kindPing})
-	case unhealthyTicks:
-		l.markUnhealthy(fmt.Errorf("no reply for %v", unhealthyTicks*watchdogInterval))
-	case disconnectTicks:
-		c.fail(errPeerSilent)
-	}
-	c.watchdog.Reset(watchdogInterval)
 }

@@ -17,6 +17,6 @@ func (c *Client) SetLoadObserver(observe func(peer model.Peer, report uint32)) {
 func (l *link) receiveLoadReport(report uint32) {
 	if observe := l.client.loadObserver.Load(); observe != nil && report != 0 && report != l.loadReport {
 		l.loadReport = report
-		(*observe)(l.key.peer, report)
+		(*observe)(l.peer, report)
 	}
 }

@@ -15,11 +15,11 @@ func (c *Client) CheckPeerVersions() error {
 	defer c.mutex.RUnlock()
 	var cause error
 	compatible, incompatible := map[model.NodeID]bool{}, map[model.NodeID]bool{}
-	for key, l := range c.links {
+	for l := range c.iterateLinks {
 		if l.isEstablished.Load() {
-			compatible[key.peer.ID] = true
+			compatible[l.peer.ID] = true
 		} else if err := l.getLastError(); errors.Is(err, envelope.ErrUnsupportedVersion) {
-			incompatible[key.peer.ID], cause = true, err
+			incompatible[l.peer.ID], cause = true, err
 		}
 	}
 	if len(incompatible) <= len(compatible) {

@@ -47,26 +47,28 @@ func HandleTyped[Request, Response any](server *Server, method Method, handle fu
 
 // CallTyped is Client.Call with a request and a response in CBOR.
 func CallTyped[Request, Response any](ctx context.Context, client *Client, peer model.Peer, method Method, request Request) (Response, error) {
+	return callWithCBOR[Response](ctx, client.Call, peer, method, request)
+}
+
+// CallTypedIfHealthy is Client.CallIfHealthy with a request and a response in CBOR.
+func CallTypedIfHealthy[Response, Request any](ctx context.Context, client *Client, peer model.Peer, method Method, request Request,
+) (Response, error) {
+	return callWithCBOR[Response](ctx, client.CallIfHealthy, peer, method, request)
+}
+
+type callFunction func(ctx context.Context, peer model.Peer, method Method, parts ...[]byte) ([]byte, error)
+
+func callWithCBOR[Response any](ctx context.Context, call callFunction, peer model.Peer, method Method, request any) (Response, error) {
 	var response Response
 	payload, err := Marshal(request)
 	if err != nil {
 		return response, fmt.Errorf("encode the request of RPC method %d: %w", method.ID, err)
 	}
-	if payload, err = client.Call(ctx, peer, method, payload); err != nil {
+	if payload, err = call(ctx, peer, method, payload); err != nil {
 		return response, err
 	}
 	if err := Unmarshal(payload, &response); err != nil {
 		return response, fmt.Errorf("decode the response of RPC method %d from %s: %w", method.ID, peer.Address, err)
 	}
 	return response, nil
-}
-
-// CallTypedWhileHealthy is CallTyped within Client.CallWhileHealthy.
-func CallTypedWhileHealthy[Response, Request any](ctx context.Context, client *Client, peer model.Peer, method Method, request Request,
-) (response Response, err error) {
-	err = client.CallWhileHealthy(ctx, peer, func(ctx context.Context) (err error) {
-		response, err = CallTyped[Request, Response](ctx, client, peer, method, request)
-		return err
-	})
-	return response, err
 }

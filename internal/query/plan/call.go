@@ -29,8 +29,6 @@ const (
 	minWeightPerSecond = 200 << 20
 	// fetchTimePerByte is 10 MB/s, which a busy one-core node can spare.
 	fetchTimePerByte = 100 * time.Nanosecond
-	// unhealthyTimeout is how long a call outlasts the suspicion of its node, which a busy node recovers from.
-	unhealthyTimeout = 250 * time.Millisecond
 	// maxEagerReplyBytes is the size of the first replies of a Scatter, which are decoded concurrently.
 	maxEagerReplyBytes = 4 << 20
 )
@@ -171,13 +169,8 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 	}
 	client := s.router.config.Client
 	target, _ := s.router.getPeer(planned.node)
-	callContext, cancel := client.WithHealthCheck(ctx, target, unhealthyTimeout)
-	defer cancel()
-	response, err := client.Call(callContext, target, s.job.Procedure.GetMethod(), request)
+	response, err := client.CallIfHealthy(ctx, target, s.job.Procedure.GetMethod(), request)
 	s.query.addStatistics(wire.Statistics{TaskCount: 1, MessageBytes: int64(len(request) + len(response))})
-	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
-		err = status.Errorf(status.Unavailable, "node %s is unavailable: %v", planned.node, err)
-	}
 	if err == nil {
 		finished.indexes, finished.sectionCount = sentIndexes, len(sources.Sections)
 		err = s.receiveResponse(finished, response)

@@ -134,7 +134,7 @@ func callNodes[Response, Request any](ctx context.Context, s *Service, method tr
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 			defer cancel()
-			response, err := transport.CallTypedWhileHealthy[Response](ctx, s.config.Client, target, method, request)
+			response, err := transport.CallTypedIfHealthy[Response](ctx, s.config.Client, target, method, request)
 			if err != nil {
 				s.config.Logger.Debug("recent searches may read the bucket", "peer", target.ID, "method", method.ID, "error", err)
 			}

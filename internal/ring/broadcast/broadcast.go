@@ -67,11 +67,7 @@ func callEachNode(ctx context.Context, client *transport.Client, nodes []ring.No
 	for _, member := range nodes {
 		calls.Go(func() error {
 			client.Reconnect(member.GetPeer())
-			var response []byte
-			err := client.CallWhileHealthy(ctx, member.GetPeer(), func(ctx context.Context) (err error) {
-				response, err = client.Call(ctx, member.GetPeer(), method, parts...)
-				return err
-			})
+			response, err := client.CallIfHealthy(ctx, member.GetPeer(), method, parts...)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {

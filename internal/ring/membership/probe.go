@@ -124,7 +124,7 @@ func (c *Connectivity) collectProbeResults(ctx context.Context, peers []ring.Nod
 	var calls sync.WaitGroup
 	for index, peer := range peers {
 		calls.Go(func() {
-			response, err := transport.CallTypedWhileHealthy[probeBackResponse](ctx, c.client, peer.GetPeer(), transport.MethodProbeBack, request)
+			response, err := transport.CallTypedIfHealthy[probeBackResponse](ctx, c.client, peer.GetPeer(), transport.MethodProbeBack, request)
 			results[index] = probeResult{zone: peer.Zone, isReached: err == nil && response.IsReached}
 			if err == nil && !response.IsReached {
 				results[index].failure = fmt.Errorf("node %s does not reach this node at its advertised address %s: %s", peer.ID, request.Address, response.Failure)

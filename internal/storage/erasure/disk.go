@@ -102,7 +102,7 @@ func (s *Service) callNodes(ctx context.Context, members []ring.Node, task diskT
 		defer cancel()
 		peer := members[index].GetPeer()
 		s.config.Client.Reconnect(peer)
-		if _, err := transport.CallTypedWhileHealthy[struct{}](ctx, s.config.Client, peer, transport.MethodEraseDisk, task); err != nil {
+		if _, err := transport.CallTypedIfHealthy[struct{}](ctx, s.config.Client, peer, transport.MethodEraseDisk, task); err != nil {
 			return fmt.Errorf("erase the disk of node %s: %w", peer.ID, err)
 		}
 		return nil

@@ -78,7 +78,7 @@ func (s *Service) repeatErasure(ctx context.Context, tenantID string) error {
 func (s *Service) callOwner(ctx context.Context, task tenantTask) error {
 	if current, id := s.config.Rings.Current(), s.config.Storage.GetTenantOwner(task.Tenant); current != nil && id != s.config.NodeID {
 		if owner, isListed := current.GetNode(id); isListed {
-			if _, err := transport.CallTypedWhileHealthy[struct{}](ctx, s.config.Client, owner.GetPeer(), transport.MethodPurgeTenant, task); err == nil {
+			if _, err := transport.CallTypedIfHealthy[struct{}](ctx, s.config.Client, owner.GetPeer(), transport.MethodPurgeTenant, task); err == nil {
 				return nil
 			}
 		}
