@@ -58,7 +58,7 @@ func refreshDeletions(ctx context.Context, readBucket, readQuorum func(context.C
 
 // readIrrevocableDeletions implements compactor.Config.ReadIrrevocableDeletions.
 func (s *services) readIrrevocableDeletions(ctx context.Context, tenant string) (model.Deletions, error) {
-	err := refreshDeletions(ctx, s.tenants.Refresh, s.propagation.EnsureCurrent)
+	err := refreshDeletions(ctx, s.tenants.Refresh, s.propagation.CatchUp)
 	deletions := s.tenants.GetLifecycle(tenant).ListIrrevocableDeletionsWithTimes()
 	deletions = slices.Concat(deletions, s.tenants.GetRetentionPolicy(tenant).ListDeletions(s.clock.Now()), s.tenants.GetExpiryDeletions(tenant))
 	if retention := s.tenants.GetCachedRetention(tenant); retention > 0 {

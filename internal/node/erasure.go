@@ -45,7 +45,7 @@ func (n *node) getCacheDirectory() string {
 }
 
 func (s *services) drainPushes(ctx context.Context) error {
-	if err := s.propagation.EnsureCurrent(ctx); err != nil {
+	if err := s.propagation.CatchUp(ctx); err != nil {
 		return err
 	}
 	return s.distributor.WaitForRunningPushes(ctx)

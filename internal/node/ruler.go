@@ -21,7 +21,7 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 	return ruler.New(ruler.Config{
 		Destinations: n.config.RuleDestinations, GetLimits: s.tenants.GetLimits, NodeID: s.identity.ID, Bucket: s.bucket,
 		Rings: s.rings, Client: s.client, Clock: s.clock, Memory: s.memory, Scheduler: s.scheduler, CanReadBucket: s.tenants.CanReadBucket,
-		GetLifecycle: s.tenants.GetLifecycle, RefreshSettings: s.tenants.Refresh, EnsureCurrent: s.propagation.EnsureCurrent,
+		GetLifecycle: s.tenants.GetLifecycle, RefreshSettings: s.tenants.Refresh, EnsureCurrent: s.propagation.CatchUp,
 		CheckReadiness: s.checkRulerReadiness, Query: s.runRuleQuery, RecordRulesVersion: s.tenants.RecordRulesVersion,
 		QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout), Logger: s.logger, Registerer: n.registry,
 	})
@@ -29,7 +29,7 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 
 // runRuleQuery charges the tenant as the HTTP API does for an instant query. ctx has a response scope.
 func (s *services) runRuleQuery(ctx context.Context, tenantID, expression string, instant time.Time) (logql.Result, error) {
-	if err := s.propagation.EnsureCurrent(ctx); err != nil {
+	if err := s.propagation.CatchUp(ctx); err != nil {
 		return logql.Result{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)

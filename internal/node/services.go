@@ -267,7 +267,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.compactor = n.newCompactor(s)
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,
-		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors,
+		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors, Versions: s.versions, Registerer: n.registry,
 	}, s.client)
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.firstArrivals = firstarrival.New(firstarrival.Config{

@@ -57,6 +57,9 @@ var (
 	MethodSettingsVote     = Method{ID: 604, Class: ClassControl} // none, vote
 	MethodCopySettings     = Method{ID: 605, Class: ClassBulk}    // tenant.TransferRequest, tenant.Transfer
 	MethodGetVerification  = Method{ID: 608, Class: ClassControl} // none, verification
+
+	MethodGrantSettingsLease = Method{ID: 701, Class: ClassControl} // leaseHolder, vote; cluster version 3
+	MethodUpdateLeaseHolder  = Method{ID: 702, Class: ClassControl} // leaseUpdate, none; cluster version 3
 )
 
 // Methods of onboarding, in node.

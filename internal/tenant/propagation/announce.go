@@ -26,6 +26,10 @@ type announcement struct {
 	SourceAddress string       `cbor:"3,keyasint"`
 }
 
+func (s *Service) newAnnouncement(settingsVersion uint64) announcement {
+	return announcement{Version: settingsVersion, SourceID: s.config.Self.ID, SourceAddress: s.config.Self.Address}
+}
+
 // ConfirmChanges returns nil once EnsureCurrent, on any node, yields every change that this node had at the call. Concurrent
 // calls share one announcement, which continues after ctx has ended. The error is status.Unavailable, and names the nodes that are needed.
 func (s *Service) ConfirmChanges(ctx context.Context) error {
@@ -39,18 +43,29 @@ func (s *Service) ConfirmChanges(ctx context.Context) error {
 func (s *Service) announceVersion() error {
 	ctx, cancel := context.WithTimeout(context.Background(), announcementTimeout)
 	defer cancel()
-	message := announcement{Version: s.config.Settings.GetVersion(), SourceID: s.config.Self.ID, SourceAddress: s.config.Self.Address}
+	message := s.newAnnouncement(s.GetVersion())
 	if err := s.config.Rings.Refresh(ctx); err != nil {
 		return fmt.Errorf("read the ring: %w", err)
 	}
-	if current := s.config.Rings.Current(); current != nil {
-		return s.announceToQuorums(ctx, current, message)
+	current := s.config.Rings.Current()
+	if current == nil {
+		return nil
 	}
-	return nil
+	s.mutex.Lock()
+	grantTime := s.partitionEndTime
+	s.mutex.Unlock()
+	hasUsedSurvivor, err := s.announceToQuorums(ctx, current, message)
+	if err != nil {
+		return err
+	}
+	if hasUsedSurvivor {
+		grantTime = time.Now()
+	}
+	return waitForLeaseExpiry(context.Background(), grantTime)
 }
 
 // announceToQuorums calls all replicas of r, and returns once a quorum or the survivor of each partition has answered, or ctx has ended.
-func (s *Service) announceToQuorums(ctx context.Context, r *ring.Ring, message announcement) error {
+func (s *Service) announceToQuorums(ctx context.Context, r *ring.Ring, message announcement) (hasUsedSurvivor bool, _ error) {
 	type result struct {
 		id  model.NodeID
 		err error
@@ -78,7 +93,7 @@ func (s *Service) announceToQuorums(ctx context.Context, r *ring.Ring, message a
 		case received = <-results:
 		case <-time.After(survivorCheckInterval):
 			if s.config.FenceBySurvivors(ctx, slices.Collect(maps.Keys(missingCounts)), func(id model.NodeID) bool { return hasAnswered[id] }) == nil {
-				return nil
+				return true, nil
 			}
 			continue
 		}
@@ -97,9 +112,9 @@ func (s *Service) announceToQuorums(ctx context.Context, r *ring.Ring, message a
 		}
 	}
 	if len(missingCounts) > 0 {
-		return errors.New("a partition has no quorum (" + summarizeFailures(failures) + ")")
+		return false, errors.New("a partition has no quorum (" + summarizeFailures(failures) + ")")
 	}
-	return nil
+	return false, nil
 }
 
 // maxDirectNodeCount is the size of the largest ring whose nodes all copy an announced version from its source, which is faster.
@@ -107,16 +122,21 @@ const maxDirectNodeCount = 16
 
 // handleAnnouncement prefers the bucket in a large ring, so that the source need not send a page to each of a thousand nodes.
 func (s *Service) handleAnnouncement(ctx context.Context, message announcement) error {
-	source := model.Peer{ID: message.SourceID, Address: message.SourceAddress}
 	readBucket := func(ctx context.Context) error {
 		return s.loadVersion(message.Version, func() error { return s.config.Settings.Refresh(ctx) })
 	}
-	readSource := func(ctx context.Context) error {
-		return s.loadVersion(message.Version, func() error { return s.importCopy(ctx, source) })
-	}
+	readSource := func(ctx context.Context) error { return s.copyAnnouncedVersion(ctx, message) }
 	attempts := []attempt{readBucket, readSource}
 	if current := s.config.Rings.Current(); current != nil && len(current.Nodes) <= maxDirectNodeCount {
 		slices.Reverse(attempts)
 	}
-	return runHedged(ctx, slices.Values(attempts), 1, sourceHedgeDelay)
+	if err := runHedged(ctx, slices.Values(attempts), 1, sourceHedgeDelay); err != nil {
+		return err
+	}
+	return s.updateLeaseHolders(ctx, message.Version)
+}
+
+func (s *Service) copyAnnouncedVersion(ctx context.Context, message announcement) error {
+	source := model.Peer{ID: message.SourceID, Address: message.SourceAddress}
+	return s.loadVersion(message.Version, func() error { return s.importCopy(ctx, source) })
 }

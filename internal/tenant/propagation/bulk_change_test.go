@@ -5,7 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/tenant"
 )
 
@@ -35,11 +34,8 @@ func TestRequestDoesNotWaitForTheLoadOfNewTokens(t *testing.T) {
 			t.Fatalf("the node has loaded %d tokens before the request, expected none", count)
 		}
 		requireNoError(t, outdated.serveRequest())
-		knownbug.Expect(t, "Creating many tokens at once delays pushes", func() error {
-			if count := countLoadedTokens(); count == tokenCount {
-				return fmt.Errorf("a request that needs no new token has waited for the load of all %d", count)
-			}
-			return nil
-		})
+		if count := countLoadedTokens(); count > 0 {
+			t.Errorf("a request that needs no new token has waited for the load of %d", count)
+		}
 	})
 }

@@ -16,19 +16,14 @@ const (
 	catchUpTimeout = 4 * time.Second
 	// ensureCurrentTimeout bounds a request's wait for the running catch-up and its own. A query must get its 503 within 6 s.
 	ensureCurrentTimeout = 5500 * time.Millisecond
-	// firstVoteHedgeDelay is how long the last voters may take before their partition's third replica is asked. It bounds the
-	// latency that one slow replica adds, and makes the faster replica the next voter.
-	firstVoteHedgeDelay = 2 * time.Millisecond
-	// voteHedgeDelay precedes each further hedge, which may need a new connection.
-	voteHedgeDelay = 25 * time.Millisecond
 	// sourceHedgeDelay is how long the peers may take before the bucket is asked too, and conversely.
 	sourceHedgeDelay = 250 * time.Millisecond
 	// maxVoterCount bounds the connections that one collection of votes can open.
 	maxVoterCount = 32
-	// remoteQuorumUseCount is the mean number of uses of a quorum without this node, which takes twice the messages, between
-	// attempts to replace it.
-	remoteQuorumUseCount = 256
 )
+
+// catchUpRequest hedges early, because requests wait for it. A further hedge may need a new connection.
+var catchUpRequest = voteRequest{firstHedgeDelay: 2 * time.Millisecond, hedgeDelay: 25 * time.Millisecond}
 
 var errEnsureCurrentTimeout = newIsolationError(fmt.Errorf("no confirmation within %v", ensureCurrentTimeout))
 
@@ -37,17 +32,17 @@ func newIsolationError(cause error) error {
 		"since it reaches neither a quorum of any partition nor the bucket (%w)", cause)
 }
 
-// EnsureCurrent returns once lookups see every change that was confirmed before the call. It fails with
+// CatchUp returns once lookups see every change that was confirmed before the call. It depends on no clock. It fails with
 // status.Unavailable if this node reaches neither a quorum of any partition nor the bucket.
-func (s *Service) EnsureCurrent(ctx context.Context) error {
+func (s *Service) CatchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, ensureCurrentTimeout, errEnsureCurrentTimeout)
 	defer cancel()
 	return s.catchUps.WaitForRun(ctx)
 }
 
-// catchUp precedes every request, so its usual case, a quorum with no newer version, starts no goroutine.
-func (s *Service) catchUp() error {
-	votes, err := s.collectVotes(context.Background(), sourceHedgeDelay)
+// runCatchUp reads the bucket only if the peers are late.
+func (s *Service) runCatchUp() error {
+	votes, err := s.collectVotes(context.Background(), catchUpRequest, sourceHedgeDelay)
 	initialCount := 1
 	if err != nil {
 		initialCount = 2 // The bucket is asked without a further delay.
@@ -84,7 +79,12 @@ func retryUntilDone(ctx context.Context, run attempt) (lastErr error) {
 }
 
 func (s *Service) catchUpWithQuorum(ctx context.Context) error {
-	votes, err := s.collectVotes(ctx, catchUpTimeout)
+	return s.loadQuorumVersion(ctx, catchUpRequest)
+}
+
+// loadQuorumVersion obtains the newest version among a quorum of votes.
+func (s *Service) loadQuorumVersion(ctx context.Context, request voteRequest) error {
+	votes, err := s.collectVotes(ctx, request, catchUpTimeout)
 	for _, member := range votes.voters {
 		if err := s.loadVersion(member.Version, func() error { return s.importCopy(ctx, member.peer) }); err != nil {
 			return fmt.Errorf("node %s: %w", member.peer.ID, err)

@@ -12,6 +12,7 @@ func TestIsolatedNodeRefusesEachRequestWithinSixSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, processes := startCluster(t, 3, 1)
 		c.setFault(fault{side: 1, lacksBucket: true, dropsPackets: true}, processes[0])
+		time.Sleep(leaseDuration)
 		var requests sync.WaitGroup
 		for range 50 {
 			requests.Go(func() {

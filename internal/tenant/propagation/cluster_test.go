@@ -25,6 +25,8 @@ import (
 type testCluster struct {
 	t       *testing.T
 	objects *buckettest.Memory
+	// versions is the gate of the processes that start later.
+	versions *version.Gate
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -39,6 +41,8 @@ type testCluster struct {
 	// survivorID, unless it is empty, is in sync in all its partitions. Its peers have released it if releaseVersion is not 0.
 	survivorID     model.NodeID
 	releaseVersion uint64
+	// observeStep, if not nil, is called with mutex held whenever a process sends or receives a message.
+	observeStep func(*testProcess)
 }
 
 // fault describes what a node cannot reach.
@@ -63,6 +67,8 @@ type testProcess struct {
 	kill     context.CancelFunc
 
 	voteRequestCount atomic.Int64
+	// resumeTime ends a pause of the process. The cluster's mutex guards it.
+	resumeTime time.Time
 }
 
 var requireNoError = require.NoError
@@ -76,6 +82,8 @@ func startCluster(t *testing.T, nodeCount int, seed uint64) (*testCluster, []*te
 		t: t, objects: buckettest.NewMemory(), random: rand.New(rand.NewPCG(seed, 0)), processes: map[model.Peer]*testProcess{},
 		storedRing: ringtest.NewRing(t, nodes), faults: map[model.NodeID]fault{}, maxDelay: 10 * time.Millisecond,
 	}
+	c.versions = version.NewGate(version.Supported)
+	c.versions.RaiseVersion(leaseFeature.Version)
 	var processes []*testProcess
 	for _, node := range c.storedRing.Nodes {
 		processes = append(processes, c.startProcess(node.GetPeer(), node.Generation))
@@ -95,7 +103,10 @@ func (c *testCluster) startProcess(peer model.Peer, generation uint64) *testProc
 	p := &testProcess{Bucket: c.objects, StaticProvider: ring.NewStaticProvider(nil), cluster: c, peer: peer}
 	p.lifetime, p.kill = context.WithCancel(c.t.Context())
 	p.settings = tenant.NewRegistry(p)
-	p.service = newService(Config{Self: peer, Generation: generation, Settings: p.settings, Rings: p, GetRequired: p.getRequired, FenceBySurvivors: p.fenceBySurvivors}, p)
+	p.service = newService(Config{
+		Self: peer, Generation: generation, Settings: p.settings, Rings: p, Versions: c.versions,
+		GetRequired: p.getRequired, FenceBySurvivors: p.fenceBySurvivors,
+	}, p)
 	requireNoError(c.t, errors.Join(p.settings.Refresh(p.lifetime), p.Refresh(p.lifetime)))
 	go func() { _ = p.service.Run(p.lifetime) }()
 	c.withLock(func() { c.processes[peer] = p })
@@ -156,7 +167,7 @@ func (p *testProcess) transmit(ctx context.Context, peer *model.Peer) (target *t
 	if peer != nil {
 		target = c.processes[*peer]
 		delay += c.faults[peer.ID].delay
-		isBlocked = own.side != c.faults[peer.ID].side || target.lifetime.Err() != nil
+		isBlocked = own.side != c.faults[peer.ID].side || target == nil || target.lifetime.Err() != nil
 		dropsPackets = dropsPackets || c.faults[peer.ID].dropsPackets
 	}
 	c.mutex.Unlock()
@@ -170,15 +181,42 @@ func (p *testProcess) transmit(ctx context.Context, peer *model.Peer) (target *t
 }
 
 func callProcess[Response any](ctx context.Context, p *testProcess, peer *model.Peer, handle func(*testProcess) (Response, error)) (response Response, err error) {
+	p.passStep(ctx)
+	defer p.passStep(p.lifetime)
 	target, err := p.transmit(ctx, peer)
 	if err != nil {
 		return response, err
 	}
+	if !target.passStep(ctx) {
+		return response, ctx.Err()
+	}
 	response, err = handle(target)
+	if !target.passStep(ctx) {
+		return response, ctx.Err()
+	}
 	if _, replyErr := p.transmit(ctx, peer); replyErr != nil {
 		err = replyErr
 	}
 	return response, err
+}
+
+// passStep counts a step of p, which is nil for the bucket, and waits while p is paused. It reports false if ctx has ended.
+func (p *testProcess) passStep(ctx context.Context) bool {
+	if p == nil {
+		return true
+	}
+	p.cluster.withLock(func() {
+		if p.cluster.observeStep != nil {
+			p.cluster.observeStep(p)
+		}
+	})
+	return p.waitUntilResumed(ctx)
+}
+
+func (p *testProcess) waitUntilResumed(ctx context.Context) bool {
+	var resumeTime time.Time
+	p.cluster.withLock(func() { resumeTime = p.resumeTime })
+	return !resumeTime.After(time.Now()) || wait.SleepUntil(ctx, resumeTime)
 }
 
 func (p *testProcess) Get(ctx context.Context, key string, known bucket.ETag) (data []byte, etag bucket.ETag, err error) {
@@ -202,12 +240,17 @@ func (p *testProcess) Refresh(ctx context.Context) error {
 
 func (*testProcess) IsHealthy(model.Peer) bool { return true }
 
-func (p *testProcess) requestVote(peer model.Peer, timeout time.Duration, done func(vote, error)) {
+func (p *testProcess) requestVote(peer model.Peer, holder *leaseHolder, timeout time.Duration, done func(vote, error)) {
 	p.voteRequestCount.Add(1)
 	go func() {
 		ctx, cancel := context.WithTimeout(p.lifetime, timeout)
 		defer cancel()
-		done(callProcess(ctx, p, &peer, func(target *testProcess) (vote, error) { return target.service.getVote(), nil }))
+		done(callProcess(ctx, p, &peer, func(target *testProcess) (vote, error) {
+			if holder != nil {
+				return target.service.grantLease(*holder), nil
+			}
+			return target.service.getVote(), nil
+		}))
 	}()
 }
 
@@ -222,6 +265,13 @@ func (p *testProcess) requestVerification(ctx context.Context, peer model.Peer) 
 func (p *testProcess) sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error {
 	_, err := callProcess(ctx, p, &peer, func(target *testProcess) (struct{}, error) {
 		return struct{}{}, target.service.handleAnnouncement(ctx, message)
+	})
+	return err
+}
+
+func (p *testProcess) sendLeaseUpdate(ctx context.Context, peer model.Peer, update leaseUpdate) error {
+	_, err := callProcess(ctx, p, &peer, func(target *testProcess) (struct{}, error) {
+		return struct{}{}, target.service.handleLeaseUpdate(ctx, update)
 	})
 	return err
 }
@@ -241,6 +291,7 @@ func (p *testProcess) changeSettings() error {
 
 // serveRequest returns the error of EnsureCurrent. After a success, it checks the package's guarantee.
 func (p *testProcess) serveRequest() error {
+	p.waitUntilResumed(p.lifetime)
 	var expected uint64
 	p.cluster.withLock(func() { expected = p.cluster.confirmedVersion })
 	err := p.service.EnsureCurrent(p.lifetime)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -30,9 +29,17 @@ type voteReply struct {
 	err error
 }
 
+// voteRequest describes one collection of votes.
+type voteRequest struct {
+	// holder is nil unless the votes are for a lease.
+	holder *leaseHolder
+	// firstHedgeDelay is how long the last voters may take before another replica is asked. hedgeDelay precedes each further hedge.
+	firstHedgeDelay, hedgeDelay time.Duration
+}
+
 // collectVotes returns the first quorum among votes that are cast after the call. It asks the voters of the last quorum, and one
 // more peer after each hedge delay and whenever only overdue replies are pending. It fails after about timeout, or once ctx ends.
-func (s *Service) collectVotes(ctx context.Context, timeout time.Duration) (quorum, error) {
+func (s *Service) collectVotes(ctx context.Context, request voteRequest, timeout time.Duration) (quorum, error) {
 	s.mutex.Lock()
 	current, last := s.ring, s.lastQuorum
 	s.mutex.Unlock()
@@ -41,18 +48,15 @@ func (s *Service) collectVotes(ctx context.Context, timeout time.Duration) (quor
 	}
 	replies := make(chan *voteReply, maxVoterCount)
 	votes := tally{voters: []voter{{s.config.Self, s.getVote()}}, replies: replies}
-	deadline, hedgeDelay, overdueCount := time.Now().Add(timeout), firstVoteHedgeDelay, 0
+	deadline, hedgeDelay, overdueCount := time.Now().Add(timeout), request.firstHedgeDelay, 0
 	initialPeerCount := 1
 	if !slices.ContainsFunc(last.voters, func(member voter) bool { return member.peer == s.config.Self }) {
 		initialPeerCount = model.QuorumSize
-		// The last voters are asked too: a search for another quorum can take many round trips.
-		if last.voters != nil && rand.IntN(remoteQuorumUseCount) == 0 {
-			last.voters = slices.Concat(last.voters, s.drawOwnPartitionPeers(current))
-			initialPeerCount = len(last.voters)
-		}
 	}
 	for peer := range s.selectVoters(current, last) {
-		s.network.requestVote(peer, timeout, func(received vote, err error) { replies <- &voteReply{voter{peer, received}, err} })
+		s.network.requestVote(peer, request.holder, timeout, func(received vote, err error) {
+			replies <- &voteReply{voter{peer, received}, err}
+		})
 		votes.pendingCount++
 		if initialPeerCount--; initialPeerCount > 0 {
 			continue
@@ -61,7 +65,7 @@ func (s *Service) collectVotes(ctx context.Context, timeout time.Duration) (quor
 			break
 		}
 		if overdueCount = votes.pendingCount; overdueCount > 0 {
-			hedgeDelay = voteHedgeDelay
+			hedgeDelay = request.hedgeDelay
 		}
 	}
 	if votes.receiveReplies(ctx, time.Until(deadline), 0); !votes.hasQuorum() {
@@ -71,20 +75,6 @@ func (s *Service) collectVotes(ctx context.Context, timeout time.Duration) (quor
 	defer s.mutex.Unlock()
 	s.lastQuorum = votes.quorum
 	return votes.quorum, nil
-}
-
-// drawOwnPartitionPeers returns the other replicas of a random partition of this node, without votes.
-func (s *Service) drawOwnPartitionPeers(r *ring.Ring) (peers []voter) {
-	partitions := r.GetNodePartitions(s.config.Self.ID)
-	if len(partitions) == 0 {
-		return nil
-	}
-	for _, id := range partitions[rand.IntN(len(partitions))].Replicas {
-		if node, isListed := r.GetNode(id); isListed && id != s.config.Self.ID {
-			peers = append(peers, voter{peer: node.GetPeer()})
-		}
-	}
-	return peers
 }
 
 // selectVoters yields distinct peers in the order of asking: the voters of last, then the replicas of its partition, of this

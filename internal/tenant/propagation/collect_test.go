@@ -15,13 +15,13 @@ func TestSlowReplicaAddsLittleLatency(t *testing.T) {
 			c.withLock(func() { c.maxDelay = 500 * time.Microsecond })
 			c.setFault(fault{lacksBucket: true}, processes...)
 			for _, p := range processes {
-				requireNoError(t, p.serveRequest())
+				requireNoError(t, p.service.CatchUp(t.Context()))
 			}
 			for _, slow := range processes {
 				c.setFault(fault{lacksBucket: true, delay: delay}, slow)
 				for _, p := range processes {
 					start := time.Now()
-					requireNoError(t, p.serveRequest())
+					requireNoError(t, p.service.CatchUp(t.Context()))
 					if latency := time.Since(start); latency > 3*time.Millisecond {
 						t.Errorf("with a delay of %s to %s, a request to %s took %s, expected at most 3ms", delay, slow.peer.ID, p.peer.ID, latency)
 					}
@@ -30,27 +30,4 @@ func TestSlowReplicaAddsLittleLatency(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestReplicaReturnsToOneCallPerRequestAfterAFault(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, processes := startCluster(t, 6, 1)
-		c.addPlacement([]int{0, 1, 2}, []int{3, 4, 5})
-		refreshRings(t, processes...)
-		c.withLock(func() { c.maxDelay = 500 * time.Microsecond })
-		countCalls := func() int64 {
-			processes[0].voteRequestCount.Store(0)
-			requireNoError(t, processes[0].serveRequest())
-			return processes[0].voteRequestCount.Load()
-		}
-		c.setFault(isolation, processes[1:3]...)
-		countCalls()
-		c.setFault(fault{}, processes...)
-		for range 30 * remoteQuorumUseCount {
-			if countCalls() == 1 {
-				return
-			}
-		}
-		t.Fatalf("a request takes %d calls, expected 1", countCalls())
-	})
 }

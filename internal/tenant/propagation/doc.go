@@ -1,5 +1,5 @@
 // Package propagation ensures that a request which starts after a change of the settings was confirmed sees that change,
-// on every node and without any use of a clock.
+// on every node.
 //
 // The bucket orders and stores the changes, but requests must not depend on it. So the rule is an intersection of quorums:
 //
@@ -7,8 +7,9 @@
 //	catch_up.go  Before a node authorizes a request, it obtains the newest version among two replicas of ANY partition.
 //	collect.go   It asks the replicas that answered first last time, and hedges, so that a slow one does not delay it.
 //	vote.go      A node votes for a partition only while it cannot have missed the announcements to that partition.
+//	lease.go     A node does that in the background, and its voters delay a confirmation until it has the change too.
 //
-// A replica counts its own vote, so the second step is one small call, which concurrent requests share. A node that
+// So a request waits for a call only if the node holds no lease. Concurrent requests share that call. A node that
 // reaches no quorum reads the bucket instead. A node that reaches neither cannot tell an outage from its own isolation,
 // and refuses the request.
 //

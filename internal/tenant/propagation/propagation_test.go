@@ -39,6 +39,8 @@ func TestMessages(t *testing.T) {
 	goldentest.RequireMessage[vote](t, "vote")
 	goldentest.RequireMessage[verification](t, "verification")
 	goldentest.RequireMessage[announcement](t, "announcement")
+	goldentest.RequireMessage[leaseHolder](t, "lease-holder")
+	goldentest.RequireMessage[leaseUpdate](t, "lease-update")
 	goldentest.RequireMessage[tenant.TransferRequest](t, "transfer-request")
 	goldentest.RequireMessage[tenant.Transfer](t, "transfer")
 }
@@ -202,6 +204,8 @@ func TestConfirmedChangeHoldsOnAReplacedProcess(t *testing.T) {
 		c.setFault(isolation, processes[2])
 		requireNoError(t, processes[0].changeSettings())
 		c.setFault(isolation, replaced)
+		_ = replaced.serveRequest() // It succeeds only with the change, under a lease.
+		time.Sleep(leaseDuration)
 		requireUnavailable(t, replaced.serveRequest(), "neither a quorum")
 	})
 }

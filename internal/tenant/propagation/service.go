@@ -1,7 +1,6 @@
 package propagation
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -10,11 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -25,6 +28,8 @@ type Config struct {
 	Generation uint64
 	Settings   *tenant.Registry
 	Rings      ring.Provider
+	Versions   *version.Gate
+	Registerer prometheus.Registerer
 	// GetRequired is that of ingester.Ingester, and FenceBySurvivors that of membership.Service.
 	GetRequired      func(id model.PartitionID, ringVersion uint64) replica.RankSet
 	FenceBySurvivors func(ctx context.Context, ids []model.PartitionID, isAccepted func(model.NodeID) bool) error
@@ -33,11 +38,12 @@ type Config struct {
 // network is the I/O between the services of different nodes.
 type network interface {
 	IsHealthy(peer model.Peer) bool
-	// requestVote does not block. It calls done once, at the latest after timeout.
-	requestVote(peer model.Peer, timeout time.Duration, done func(vote, error))
+	// requestVote does not block. It calls done once, at the latest after timeout. With a holder, it asks for a lease.
+	requestVote(peer model.Peer, holder *leaseHolder, timeout time.Duration, done func(vote, error))
 	requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error)
 	requestVerification(ctx context.Context, peer model.Peer) (verification, error)
 	sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error
+	sendLeaseUpdate(ctx context.Context, peer model.Peer, update leaseUpdate) error
 }
 
 // Service is one node's part of the protocol. It is safe for concurrent use.
@@ -49,7 +55,10 @@ type Service struct {
 
 	catchUps, announcements wait.Coalescer
 	ringChanges             wait.Signal
-	lastOwnVote             atomic.Pointer[ownVote]
+	// leaseStart precedes the request for this node's last lease. It is nil before the first.
+	leaseStart           atomic.Pointer[time.Time]
+	requestsWithoutLease prometheus.Counter
+	startTime            time.Time
 
 	mutex sync.Mutex
 	// ring is the latest ring, which Rings.Current may not return yet. verifiedRing existed before a read of the settings
@@ -57,6 +66,10 @@ type Service struct {
 	ring, verifiedRing *ring.Ring
 	// lastQuorum selects the peers that the next collection of votes asks first.
 	lastQuorum quorum
+	// leaseExpiries holds the leases that this node has granted.
+	leaseExpiries map[leaseHolder]time.Time
+	// partitionEndTime is when this node last learned that a partition has ended.
+	partitionEndTime time.Time
 }
 
 // New returns a service. It must subscribe to config.Rings before the ingester does: once the ingester reports a
@@ -67,7 +80,13 @@ func New(config Config, client *transport.Client) *Service {
 
 // RegisterMethods registers the RPC methods of s.
 func (s *Service) RegisterMethods(server *transport.Server) {
-	server.HandleAsync(transport.MethodSettingsVote, func(_ []byte, reply func([]byte, error)) { reply(s.getOwnVote().message, nil) })
+	server.HandleAsync(transport.MethodSettingsVote, func(_ []byte, reply func([]byte, error)) { reply(transport.Marshal(s.getVote())) })
+	transport.HandleTyped(server, transport.MethodGrantSettingsLease, func(_ context.Context, holder leaseHolder) (vote, error) {
+		return s.grantLease(holder), nil
+	})
+	transport.HandleTyped(server, transport.MethodUpdateLeaseHolder, func(ctx context.Context, update leaseUpdate) (struct{}, error) {
+		return struct{}{}, s.handleLeaseUpdate(ctx, update)
+	})
 	transport.HandleTyped(server, transport.MethodCopySettings, func(_ context.Context, request tenant.TransferRequest) (tenant.Transfer, error) {
 		return s.config.Settings.ExportCopy(request)
 	})
@@ -80,15 +99,32 @@ func (s *Service) RegisterMethods(server *transport.Server) {
 }
 
 func newService(config Config, network network) *Service {
-	s := &Service{config: config, network: network, partitionOffset: rand.IntN(math.MaxUint16), ringChanges: wait.NewSignal()}
-	s.catchUps.Run, s.announcements.Run = s.catchUp, s.announceVersion
+	s := &Service{
+		config: config, network: network, partitionOffset: rand.IntN(math.MaxUint16), ringChanges: wait.NewSignal(),
+		startTime: time.Now(), leaseExpiries: map[leaseHolder]time.Time{},
+		requestsWithoutLease: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "ringlog_settings_lease_misses_total", Help: "Authorizations that had to wait for a peer or the bucket."}),
+	}
+	s.catchUps.Run, s.announcements.Run = s.runCatchUp, s.announceVersion
 	config.Rings.Subscribe(func(next *ring.Ring) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		if countEndedPartitions(next) != countEndedPartitions(s.ring) {
+			s.partitionEndTime = time.Now()
+		}
 		s.ring = next
 		s.ringChanges.Notify()
 	})
 	return s
+}
+
+// Run keeps this node's vote and lease valid until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var renewal sync.WaitGroup
+	renewal.Go(func() { s.renewLeases(ctx) })
+	s.verifyRings(ctx)
+	renewal.Wait()
+	return nil
 }
 
 // GetVersion returns the version of the settings that this node has.
@@ -115,32 +151,21 @@ func (s *Service) loadVersion(version uint64, load func() error) error {
 	return nil
 }
 
-type transportNetwork struct {
-	*transport.Client
-	lastVote atomic.Pointer[encodedVote]
-}
+type transportNetwork struct{ *transport.Client }
 
-func (n *transportNetwork) requestVote(peer model.Peer, timeout time.Duration, done func(vote, error)) {
-	n.Send(peer, transport.MethodSettingsVote, timeout, func(response []byte, err error) {
-		if err != nil {
-			done(vote{}, err)
-			return
-		}
-		done(n.decodeVote(response))
-	})
-}
-
-// decodeVote retains message.
-func (n *transportNetwork) decodeVote(message []byte) (vote, error) {
-	received := n.lastVote.Load()
-	if received == nil || !bytes.Equal(received.message, message) {
-		received = &encodedVote{message: message}
-		if err := transport.Unmarshal(message, &received.vote); err != nil {
-			return vote{}, err
-		}
-		n.lastVote.Store(received)
+func (n *transportNetwork) requestVote(peer model.Peer, holder *leaseHolder, timeout time.Duration, done func(vote, error)) {
+	method, request := transport.MethodSettingsVote, []byte(nil)
+	if holder != nil {
+		method = transport.MethodGrantSettingsLease
+		request, _ = transport.Marshal(holder) // Strings and integers always have an encoding.
 	}
-	return received.vote, nil
+	n.Send(peer, method, timeout, func(response []byte, err error) {
+		var received vote
+		if err == nil {
+			err = transport.Unmarshal(response, &received)
+		}
+		done(received, err)
+	}, request)
 }
 
 func (n *transportNetwork) requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error) {
@@ -154,5 +179,10 @@ func (n *transportNetwork) requestVerification(ctx context.Context, peer model.P
 func (n *transportNetwork) sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error {
 	n.Reconnect(peer)
 	_, err := transport.CallTyped[announcement, struct{}](ctx, n.Client, peer, transport.MethodAnnounceSettings, message)
+	return err
+}
+
+func (n *transportNetwork) sendLeaseUpdate(ctx context.Context, peer model.Peer, update leaseUpdate) error {
+	_, err := transport.CallTyped[leaseUpdate, struct{}](ctx, n.Client, peer, transport.MethodUpdateLeaseHolder, update)
 	return err
 }

@@ -9,7 +9,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
-	"ringlog/internal/transport"
 	"ringlog/internal/wait"
 )
 
@@ -59,44 +58,10 @@ func (s *Service) getRings() (latest, verified *ring.Ring) {
 	return s.ring, s.verifiedRing
 }
 
-// encodedVote is a vote with its message. A vote precedes each request but rarely changes, so both ends keep the last one. It is immutable.
-type encodedVote struct {
-	vote
-	message []byte
-}
-
-// ownVote is this node's vote under two rings.
-type ownVote struct {
-	encodedVote
-	latest, verified *ring.Ring
-}
-
-func (s *Service) getVote() vote { return s.getOwnVote().vote }
-
-func (s *Service) getOwnVote() *ownVote {
+func (s *Service) getVote() vote {
 	// A requirement that ends after this read names a later ring than verified, so it still counts (T30).
 	latest, verified := s.getRings()
-	version, own := s.config.Settings.GetVersion(), s.lastOwnVote.Load()
-	if own == nil || own.latest != latest || own.verified != verified || own.Version != version || s.haveRequirementsChanged(own) {
-		own = &ownVote{latest: latest, verified: verified}
-		own.vote = s.computeVote(latest, verified, version)
-		own.message, _ = transport.Marshal(own.vote) // Integers always have an encoding.
-		s.lastOwnVote.Store(own)
-	}
-	return own
-}
-
-func (s *Service) haveRequirementsChanged(own *ownVote) bool {
-	for id, view := range own.Partitions {
-		if view.Required != s.config.GetRequired(id, own.verified.Version) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Service) computeVote(latest, verified *ring.Ring, version uint64) vote {
-	result := vote{Version: version, Partitions: map[model.PartitionID]partitionView{}, Generation: s.config.Generation}
+	result := vote{Version: s.GetVersion(), Partitions: map[model.PartitionID]partitionView{}, Generation: s.config.Generation}
 	for _, partition := range s.listOwnPartitions(latest) {
 		rank := partition.GetRank(s.config.Self.ID)
 		if s.hasPartition(verified, partition.ID) && !isFenced(latest, partition.ID) && !partition.Lost[rank] && !partition.IsLost() {
@@ -145,8 +110,8 @@ func (s *Service) CheckReadiness() error {
 	return nil
 }
 
-// Run reads the settings in the bucket whenever this node gets a new ring, until ctx ends.
-func (s *Service) Run(ctx context.Context) error {
+// verifyRings reads the settings in the bucket whenever this node gets a new ring, until ctx ends.
+func (s *Service) verifyRings(ctx context.Context) {
 	backoff := wait.Backoff{Min: 50 * time.Millisecond, Max: 2 * time.Second}
 	for ctx.Err() == nil {
 		if latest, verified := s.getRings(); latest == verified || len(s.listOwnPartitions(latest)) == 0 {
@@ -159,7 +124,6 @@ func (s *Service) Run(ctx context.Context) error {
 			wait.Sleep(ctx, backoff.NextWithJitter())
 		}
 	}
-	return nil
 }
 
 func (s *Service) verifyRing(ctx context.Context) error {
