@@ -3,16 +3,13 @@
 package integration
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"testing"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/require"
@@ -36,12 +33,6 @@ func TestWebPage(t *testing.T) {
 		"BUCKET_CONTROL_URL="+serveNodeControl(t, headerCluster.Objstore), "TLS_PROXY_URL="+serveTLSProxy(t, headerCluster.Nodes[1]),
 		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token)
 	t.Log(output)
-	knownbug.Expect(t, "Exclude can hide lines of another pattern", func() error {
-		if diagnostic := "Exclude has hidden a line of another row"; strings.Contains(output, diagnostic) {
-			return errors.New(diagnostic)
-		}
-		return nil
-	})
 }
 
 // serveTLSProxy returns the URL, with a path prefix, of a reverse proxy of node.

@@ -6,7 +6,9 @@
 package patterns
 
 import (
+	"math/bits"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -99,11 +101,23 @@ type Set map[string][]*Pattern
 func (s Set) AddLine(line string) *Pattern {
 	added := splitLine(line)
 	key := strings.Join(added.delimiters, placeholder)
+	messageMask := added.findMessageWords()
+	var variantCounts [maxWordCount + 1]int
 	for _, known := range s[key] {
-		if known.tryMerge(added.words) {
-			known.extent = max(known.extent, added.extent)
+		differences, isSimilar := known.compareWords(added.words)
+		switch inMessage := differences & messageMask; {
+		case !isSimilar:
+		case inMessage == 0:
+			known.mergePattern(added)
 			return known
+		case bits.OnesCount64(inMessage) == 1:
+			variantCounts[bits.TrailingZeros64(inMessage)]++
 		}
+	}
+	// A message of one word has no constant that would remain.
+	index := slices.IndexFunc(variantCounts[:], func(count int) bool { return count+1 >= minMessageVariants })
+	if index >= 0 && messageMask&(1<<(index-1)|1<<(index+1)) != 0 {
+		added.words[index] = placeholder
 	}
 	// The copies keep a pattern from retaining the whole line, or the result that holds it.
 	for _, texts := range [][]string{added.delimiters, added.words} {
@@ -115,22 +129,34 @@ func (s Set) AddLine(line string) *Pattern {
 	return added
 }
 
-// tryMerge generalizes p to a line with the same delimiters, unless too many of its words differ.
-func (p *Pattern) tryMerge(words []string) bool {
+// compareWords returns a bit for each constant word of p that differs in words, which have the same delimiters. They are
+// not similar if too many differ, or two of one phrase, since a parameter is seldom next to another.
+func (p *Pattern) compareWords(words []string) (differences uint64, isSimilar bool) {
 	remainingDifferences := (len(words) + 1) / wordsPerDifference
 	for index, word := range p.words {
-		if word != placeholder && word != words[index] {
-			if remainingDifferences--; remainingDifferences < 0 {
-				return false
-			}
+		if word == words[index] {
+			continue
+		}
+		if word != placeholder {
+			differences |= 1 << index
+			remainingDifferences--
+		}
+		continuesDifference := index > 0 && p.delimiters[index] == " " && p.words[index-1] != words[index-1]
+		if remainingDifferences < 0 || continuesDifference && differences>>(index-1) != 0 {
+			return 0, false
 		}
 	}
-	for index, word := range words {
+	return differences, true
+}
+
+// mergePattern generalizes p to other, which has the same delimiters.
+func (p *Pattern) mergePattern(other *Pattern) {
+	for index, word := range other.words {
 		if word != p.words[index] {
 			p.words[index] = placeholder
 		}
 	}
-	return true
+	p.extent = max(p.extent, other.extent)
 }
 
 // cutRun splits text after its leading delimiters or, unless ofDelimiters, after its leading word.

@@ -125,3 +125,38 @@ func TestRegexpOfALongDelimiterMatchesNoLineWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+func TestMessagesHaveTheirOwnPatternsWhateverSurroundsThem(t *testing.T) {
+	messages := []string{
+		"cache miss occurred", "payment was declined", "payment was accepted", "user logged in", "disk is full",
+		"failed: bad \"gateway\" name", "failed: bad \"gateway\" port", "started", "stopped", "paused", "resumed", "failed", "killed",
+	}
+	for format, expectedCount := range map[string]int{
+		`{"ts":"2027-01-10T08:00:00Z","level":"info","service":"shop","user":"%s","region":"eu","msg":%q}`: len(messages),
+		`ts=1 level=info service=shop user=%s region=eu zone=a host=web Message=%q`:                        len(messages),
+		// Without a known key, only the messages that differ in single words share a pattern.
+		`{"ts":"2027-01-10T08:00:00Z","level":"info","service":"shop","user":"%s","region":"eu","text":%q}`: 6,
+	} {
+		set, patterns := Set{}, map[*Pattern]bool{}
+		for _, user := range []string{"alice", "bob", "carol"} {
+			for _, message := range messages {
+				patterns[set.AddLine(fmt.Sprintf(format, user, message))] = true
+			}
+		}
+		if len(patterns) != expectedCount {
+			t.Errorf("%s: expected %d patterns, actual %v", format, expectedCount, patterns)
+		}
+	}
+}
+
+func TestWordOfAMessageWithManyValuesIsAParameter(t *testing.T) {
+	set, patterns := Set{}, map[*Pattern]bool{}
+	var last *Pattern
+	for name := 'a'; name <= 'z'; name++ {
+		last = set.AddLine(fmt.Sprintf(`level=info msg="user %c logged in"`, name))
+		patterns[last] = true
+	}
+	if expected := `level=info msg="user <_> logged in"`; last.String() != expected || len(patterns) != minMessageVariants {
+		t.Errorf("expected %d patterns that end with %s, actual %v", minMessageVariants, expected, patterns)
+	}
+}

@@ -1,10 +1,9 @@
 // Saves the result of a search as a file.
 
-import { encodeRange } from "./api.js";
 import { createButton, createElement, getElement, reportFailure } from "./dom.js";
 import { formatCount, toMilliseconds } from "./format.js";
 import { formatLabels } from "./logql.js";
-import { fetchEntries } from "./pages.js";
+import { fetchRemainingEntries } from "./pages.js";
 
 const maxLineCount = 100_000;
 const urlLifetime = 60_000;
@@ -28,14 +27,18 @@ function formatJsonRow({ timestamp, labels, line, categorizedFields }) {
   return JSON.stringify({ timestamp: time, labels, line, ...categorizedFields });
 }
 
-export function createLogDownloadButtons(search) {
+/** A download continues list, which is {entries, lastPage}, so it has the same lines although others have arrived since. */
+export function createLogDownloadButtons(search, list) {
   const createDownloadButton = (text, extension, formatRow) =>
     createButton(text, async ({ currentTarget: button }) => {
       button.disabled = true;
       statusElement.textContent = "Downloading…";
       await reportFailure(statusElement, async () => {
-        const parameters = { query: search.query, ...encodeRange(search.range) };
-        const entries = await fetchEntries(search.api, parameters, maxLineCount + 1);
+        const entries = await fetchRemainingEntries(
+          search.api,
+          { ...list, entries: [...list.entries] },
+          maxLineCount + 1,
+        );
         saveFile(entries.slice(0, maxLineCount).reverse().map(formatRow), search, extension);
         statusElement.textContent =
           entries.length > maxLineCount

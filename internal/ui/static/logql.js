@@ -154,8 +154,10 @@ export function convertToLogql(input) {
   const code = splitTokens(input).map((token) => (isString(token) ? '""' : token.text));
   const logqlPattern =
     /(^|\( )\{($| \}| [a-z_]\w*( [!=]|$))|(^|[-+*/%^=<>(,] |\b(or|and|unless|bool) )vector \( [^,()]+ \)/i;
+  // A selector with a mistake still has a matcher of a string, or is followed by a stage or a range.
+  const mistakePattern = /\{ [^{}:]*(=|!=|[=!]~) (""|')|(""|\{ \w+) \} (\||[|!][=~]|\[ \d+[a-z])/;
   const text = input.trim();
-  if (text === "" || logqlPattern.test(code.join(" "))) return input;
+  if (text === "" || [logqlPattern, mistakePattern].some((pattern) => pattern.test(code.join(" ")))) return input;
   return /^[|!][=~>]\s*["`]/.test(text) ? `${allStreams} ${text}` : buildTextSearch(text);
 }
 

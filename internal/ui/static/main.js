@@ -52,7 +52,7 @@ function readTime(input) {
 function readControls() {
   return {
     tenant: tenantInput.readOnly ? "" : tenantInput.value.trim(),
-    query: convertToLogql(queryInput.value.trim()),
+    query: queryInput.value.trim(),
     since: Number(sinceSelect.value),
     start: readTime(startInput),
     end: readTime(endInput),
@@ -117,6 +117,8 @@ function showState({ allowsPartial = false, position } = {}) {
   }
   const search = {
     ...state,
+    query: convertToLogql(state.query),
+    typedQuery: state.query,
     api,
     range,
     position,
@@ -130,7 +132,7 @@ function showState({ allowsPartial = false, position } = {}) {
     liveButton.setAttribute("aria-pressed", false);
   });
   showLabels(search, (name, value) => {
-    navigate({ query: setMatcher(readControls().query, name, value) });
+    navigate({ query: setMatcher(convertToLogql(readControls().query), name, value) });
     collapseLabelsIfNarrow();
     queryInput.focus();
   });

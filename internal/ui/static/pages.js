@@ -39,15 +39,23 @@ export async function fetchNextPage(api, { parameters, cursor }, maxSize) {
 export const countKeptEntries = (entries, page) =>
   page.parameters.rewind ? entries.findIndex((entry) => entry.timestamp === entries.at(-1).timestamp) : entries.length;
 
+const isLastPage = (page) => page.result.reduce((count, { values }) => count + values.length, 0) < page.limit;
+
+/** Returns entries, whose last page is lastPage, with those of the following pages, up to maxCount in all. */
+export async function fetchRemainingEntries(api, { entries, lastPage }, maxCount) {
+  let [all, page] = [entries, lastPage];
+  while (!isLastPage(page) && all.length < maxCount) {
+    page = await fetchNextPage(api, page, Math.min(maxCount, bulkPageSize));
+    all = all.slice(0, countKeptEntries(all, page)).concat(decodeEntries(page.result, page.parameters.direction));
+  }
+  return all.slice(0, maxCount);
+}
+
 /** Returns the first maxCount entries of a log query. */
 export async function fetchEntries(api, parameters, maxCount) {
-  const maxSize = Math.min(maxCount, bulkPageSize);
-  let entries = [];
-  for (let page = await fetchPage(api, parameters, maxSize); ; page = await fetchNextPage(api, page, maxSize)) {
-    const added = decodeEntries(page.result, parameters.direction);
-    entries = entries.slice(0, countKeptEntries(entries, page)).concat(added);
-    if (added.length < page.limit || entries.length >= maxCount) return entries.slice(0, maxCount);
-  }
+  const lastPage = await fetchPage(api, parameters, Math.min(maxCount, bulkPageSize));
+  const entries = decodeEntries(lastPage.result, parameters.direction);
+  return fetchRemainingEntries(api, { entries, lastPage }, maxCount);
 }
 
 /** Returns up to maxTieCount entries of query with timestamp, backward. */

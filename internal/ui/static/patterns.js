@@ -11,12 +11,22 @@ const sumNumbers = (numbers) => numbers.reduce((total, number) => total + number
 
 const listDistinct = (estimates, name) => [...new Set(estimates.map((estimate) => estimate[name]))];
 
-/** A filter selects by text. So patterns share a row if one matches the lines of the other, whatever their levels. */
+/** Splits a pattern into words and delimiters, as the server does. */
+const splitPattern = (text) => text.match(/[^\s=:,;"'(){}[\]|&?]+|[\s=:,;"'(){}[\]|&?]+/g) ?? [];
+
+/** Reports whether some line has both patterns. It fills each placeholder of one with the word of the other. */
+function hasOverlap(first, second) {
+  if (first.matcher.test(second.pattern) || second.matcher.test(first.pattern)) return true;
+  const [shorter, longer] = [first.parts, second.parts].sort((x, y) => x.length - y.length);
+  const line = longer.map((part, index) => (part === "<_>" ? (shorter[index] ?? part) : part)).join("");
+  return first.matcher.test(line) && second.matcher.test(line);
+}
+
+/** A filter selects by text. So patterns that overlap share a row, whatever their levels. */
 function groupByPattern(estimates) {
-  const hasOverlap = (first, second) => first.matcher.test(second.pattern) || second.matcher.test(first.pattern);
   let groups = [];
   for (const estimate of estimates) {
-    const added = { ...estimate, matcher: new RegExp(estimate.regexp) };
+    const added = { ...estimate, matcher: new RegExp(estimate.regexp), parts: splitPattern(estimate.pattern) };
     const joined = groups.filter((members) => members.some((member) => hasOverlap(member, added)));
     groups = [...groups.filter((members) => !joined.includes(members)), [...joined.flat(), added]];
   }

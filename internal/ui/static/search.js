@@ -1,4 +1,5 @@
-// The results of the query box. A search is a state with {api, range, position, navigate, getTenant}.
+// The results of the query box. A search is a state with {api, range, position, navigate, getTenant},
+// whose query is LogQL, and whose typedQuery may be text.
 
 import { decodeEntries, encodeRange, hasPartialAnswer } from "./api.js";
 import { showChart } from "./chart.js";
@@ -15,6 +16,7 @@ import { formatStateUrl } from "./state.js";
 import { followTail } from "./tail.js";
 
 const slowAnswerDelay = 10_000;
+const maxAgentDelay = 10_000;
 const chartElement = getElement("chart");
 const errorElement = getElement("search-error");
 const warningElement = getElement("search-warning");
@@ -33,9 +35,16 @@ function showNotice(title, text, className = "notice") {
   noticeElement.replaceChildren(...createNotice(title, text));
 }
 
+/** Lines that are still on their way would enter the end of a recent range, so its link ends with the newest listed line. */
+function getLinkRange({ since, range }, { resultType, result }) {
+  if (!since || resultType !== "streams" || result.length === 0) return range;
+  const end = toMilliseconds(decodeEntries(result)[0].timestamp) + 1;
+  return range.end - end < maxAgentDelay ? { start: range.start, end } : range;
+}
+
 /** The clipboard needs HTTPS and a permission, so the link is also shown. */
-async function copyLink(search) {
-  const state = { ...search, ...search.range, since: 0, tenant: search.getTenant() };
+async function copyLink(search, range) {
+  const state = { ...search, ...range, since: 0, tenant: search.getTenant() };
   const { href } = new URL(formatStateUrl(state), location.href);
   const field = createElement("input", { readonly: "", value: href, "aria-label": "Link with a fixed range" });
   actionStatusElement.replaceChildren(field);
@@ -82,13 +91,13 @@ async function showVolumeChart(search) {
   showZoomableChart(search, { ...chart, selectedName, selectSeries });
 }
 
-async function showLines(search, firstPage) {
+/** Keeps list, which is {entries, lastPage}, equal to the rows. */
+async function showLines(search, list) {
   const { api, position, line } = search;
   const createRow = createRowFactory(search);
-  const entries = [];
-  let lastPage;
+  const { entries } = list;
   const appendPage = (page) => {
-    lastPage = page;
+    list.lastPage = page;
     entries.length = countKeptEntries(entries, page);
     while (entriesElement.childElementCount > entries.length) entriesElement.lastElementChild.remove();
     const added = decodeEntries(page.result);
@@ -104,17 +113,19 @@ async function showLines(search, firstPage) {
     isLoading = true;
     pageErrorElement.textContent = "";
     await reportFailure(pageErrorElement, async () => {
-      while (!loadMoreButton.hidden && needsMore()) appendPage(await offerPartialAnswer(fetchNextPage(api, lastPage)));
+      while (!loadMoreButton.hidden && needsMore())
+        appendPage(await offerPartialAnswer(fetchNextPage(api, list.lastPage)));
     });
     if (pageErrorElement.textContent) loadMoreButton.scrollIntoView({ block: "nearest" });
     isLoading = false;
   };
   const loadNextPage = () => {
-    const previousPage = lastPage;
-    loadPagesWhile(() => lastPage === previousPage);
+    const previousPage = list.lastPage;
+    loadPagesWhile(() => list.lastPage === previousPage);
   };
   loadMoreButton.addEventListener("click", loadNextPage, { signal: api.signal });
-  appendPage(firstPage);
+  entries.length = 0;
+  appendPage(list.lastPage);
   // A search that failed, as for a missing token, leaves a position without rows.
   if (position?.rowCount) {
     await loadPagesWhile(() => entries.length < position.rowCount);
@@ -147,10 +158,11 @@ async function showLogResult(search, firstPage) {
   actionsElement.prepend(
     createButton("Patterns", () => navigate({ showsPatterns: !showsPatterns }), { "aria-pressed": showsPatterns }),
   );
-  actionsElement.append(...createLogDownloadButtons(search));
+  const list = { entries: decodeEntries(firstPage.result), lastPage: firstPage };
+  actionsElement.append(...createLogDownloadButtons(search, list));
   await Promise.all([
     reportFailure(chartElement, () => showVolumeChart(search)),
-    showsPatterns ? showPatterns(search) : showLines(search, firstPage),
+    showsPatterns ? showPatterns(search) : showLines(search, list),
   ]);
 }
 
@@ -183,6 +195,20 @@ async function waitForAnswer(answer, { api: { signal }, query, navigate }) {
   }
 }
 
+/** Text that finds nothing may be a query with a mistake, so the notice has its parse error. */
+async function showEmptyResult({ api, query, typedQuery }) {
+  if (query.endsWith(typedQuery)) return showNotice("No results", "Nothing matches the query in this time range.");
+  let cause = "";
+  if (/[{}|=([]/.test(typedQuery)) {
+    await api.fetchData("format_query", { query: typedQuery }).catch((error) => {
+      api.signal.throwIfAborted();
+      if (error.message.includes("parse error")) cause = error.message;
+    });
+  }
+  if (cause) showNotice("No line contains this text, and it is not valid LogQL", cause, "warning");
+  else showNotice("No results", "No line in this time range contains this text.");
+}
+
 async function runSearch(search) {
   const { api, query, range, isLive } = search;
   if (range.end <= range.start) throw new Error("The end of the time range must be after its start.");
@@ -197,14 +223,14 @@ async function runSearch(search) {
   const isLogQuery = data.resultType === "streams";
   if (isLive && !isLogQuery) throw new Error("Live mode needs a log query, not a metric query.");
   if (isLive) return followTail(search, entriesElement, statusElement, errorElement);
-  actionsElement.append(createButton("Copy link", () => copyLink(search)));
+  actionsElement.append(createButton("Copy link", () => copyLink(search, getLinkRange(search, data))));
   if (steps.step > steps.window) {
     showNotice(
       "The steps skip lines",
       `The step of ${formatNumber(steps.step / 1000)} s exceeds the window of ${formatNumber(steps.window / 1000)} s, so lines between the windows are not counted. Use a longer window or a shorter time range.`,
       "warning",
     );
-  } else if (data.result.length === 0) showNotice("No results", "Nothing matches the query in this time range.");
+  } else if (data.result.length === 0) await showEmptyResult(search);
   if (data.result.length === 0) return;
   if (isLogQuery) await showLogResult(search, data);
   else showMetricResult(search, data, steps);

@@ -1,10 +1,8 @@
 // The page's state, which is exactly what its URL holds. The token is not part of it.
 //
 // A state is {view, tenant, query, isLive, showsPatterns, line, since, start, end}. The time range is the last `since`
-// seconds or, if `since` is 0, from `start` to `end` in Unix milliseconds. `line` is the ID of a row to open. readState
-// adds `error`, which describes an invalid range and is otherwise empty.
-
-import { convertToLogql } from "./logql.js";
+// seconds or, if `since` is 0, from `start` to `end` in Unix milliseconds. `line` is the ID of a row to open. `query` is
+// LogQL or text, as it was typed. readState adds `error`, which describes an invalid range and is otherwise empty.
 
 export const views = ["logs", "alerts", "usage", "ring"];
 const defaultSince = 900;
@@ -37,7 +35,7 @@ export function readState() {
   return {
     view: views.find((view) => view === parameters.get("view")) ?? "logs",
     tenant: parameters.get("tenant") ?? "",
-    query: convertToLogql(parameters.get("query") ?? ""),
+    query: parameters.get("query") ?? "",
     isLive: parameters.has("live"),
     showsPatterns: parameters.has("patterns"),
     line: parameters.get("line"),
@@ -73,6 +71,7 @@ export function writeState(state, { replacesEntry = false } = {}) {
 /** Returns the time range of state at this moment, as {start, end}. */
 export function resolveRange(state) {
   if (!state.since) return { start: state.start, end: state.end };
-  const end = Math.ceil((Date.now() + 1) / 1000) * 1000;
+  // A later end would give lines to a download or a link that the list did not have.
+  const end = Date.now() + 1;
   return { start: end - state.since * 1000, end };
 }

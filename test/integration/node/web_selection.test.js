@@ -66,17 +66,71 @@ test("patterns without a regexp, from the previous release, give an error instea
   await page.locator("#patterns").getByText("previous release").waitFor();
 });
 
-// TestWebPage expects the diagnostic, which shows a known issue.
-test("Exclude removes a row whose pattern overlaps another in part", async (context) => {
+test("patterns that overlap in part share a row, so Exclude hides no line of another row", async (context) => {
   const tenant = "partial-overlap";
   const probes = createLines(20, (index) => `${index % 2 ? "GET" : "HEAD"} /health status=200`);
-  await pushLines(tenant, [...probes, "GET /health status=ERROR", "GET /pay status=ERROR"]);
+  await pushLines(tenant, [...probes, "GET /health status=ERROR", "GET /pay status=ERROR", "PUT /pay status=ERROR x"]);
   const page = await openPage(context, { tenant, query, patterns: 1 });
-  await waitForTexts(page, "#patterns td:first-child", ["20", "2"]);
-  await page.getByRole("row", { name: "/health" }).getByRole("button", { name: "Exclude" }).click();
-  const counts = page.locator("#patterns td:first-child");
-  await counts.getByText("20").waitFor({ state: "detached" });
-  if ((await counts.textContent()) !== "2") context.diagnostic("Exclude has hidden a line of another row");
+  await waitForTexts(page, "#patterns td:first-child", ["22", "1"]);
+  const row = page.getByRole("row", { name: "/health" });
+  assert.deepEqual(await row.locator("code").allTextContents(), ["<_> /health status=<_>", "GET <_> status=ERROR"]);
+  await row.getByRole("button", { name: "Exclude" }).click();
+  await waitForTexts(page, "#patterns code", ["PUT /pay status=ERROR x"]);
+});
+
+test("the flood of one JSON message is the top row, and Exclude hides no other message", async (context) => {
+  const tenant = "json-flood";
+  const formatLine = (msg, index) =>
+    JSON.stringify({ ts: index, level: "info", service: "shop", user: ["ann", "bob"][index % 2], region: "eu", msg });
+  const others = ["order was placed", "cache miss ignored", "user logged in"];
+  await pushLines(tenant, [...others, ...createLines(50, () => "cache miss occurred")].map(formatLine));
+  const page = await openPage(context, { tenant, query, patterns: 1 });
+  await waitForTexts(page, "#patterns td:first-child", ["50", "1", "1", "1"]);
+  await page.getByRole("row", { name: "cache miss occurred" }).getByRole("button", { name: "Exclude" }).click();
+  await waitForTexts(page, "#chart > .legend li", ["info3"]);
+});
+
+test("a query with a mistake shows its parse error, and stays in the box", async (context) => {
+  await pushLines("typos", ["line"]);
+  const page = await openPage(context, { tenant: "typos" });
+  const typos = [
+    'sum(rate({service.name="checkout"}[5m]))',
+    '{k8s.pod.name="a"}',
+    '{"app"="a"}',
+    "{my-app='a'}",
+    '{app:"a"} |= "x"',
+    '{app:"a"}',
+    'app="a"',
+    'rate(app="a"[5m])',
+  ];
+  for (const typo of typos) {
+    await enterQuery(page, "line");
+    await waitForTexts(page, rowSelector, ["line"]);
+    await enterQuery(page, typo);
+    await page.getByText(/parse error at line 1, col \d+/).waitFor();
+    assert.equal(await page.getByText("No results").count(), 0, typo);
+  }
+  await enterQuery(page, "absent");
+  await page.getByText("No results").waitFor();
+  await page.goBack();
+  await page.getByText("parse error").waitFor();
+  assert.equal(await page.getByLabel("LogQL query", { exact: true }).inputValue(), typos.at(-1));
+});
+
+test("the download and the link of a recent range have the lines of its list", async (context) => {
+  const tenant = "late-lines";
+  const time = Date.now() - 1000;
+  const pushAt = (offset, line) => pushStream({ tenant }, { app: "a" }, [[(time + offset - baseTime) * 1e6, line]]);
+  await pushAt(-20, "listed");
+  const prepare = (page) => page.clock.setFixedTime(time);
+  const page = await openPage(context, { tenant, query, since: 300 }, { prepare });
+  await waitForTexts(page, rowSelector, ["listed"]);
+  await pushAt(-10, "on its way during the search");
+  await pushAt(1, "after the search");
+  assert.deepEqual((await downloadText(page)).rows, ["listed"]);
+  await clickButton(page, "Copy link");
+  await page.goto(await page.getByLabel("Link with a fixed range").inputValue());
+  await waitForTexts(page, rowSelector, ["listed"]);
 });
 
 test("Exclude filters lines after drop and keep", async (context) => {
