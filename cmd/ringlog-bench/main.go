@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"regexp"
 	"runtime/debug"
 	"strings"
 	"syscall"
@@ -73,7 +74,7 @@ latency. It exits with status 1 if an answer was wrong, a request failed, a meas
 		}
 		return errors.Join(err, printReport(command, report, *printOptions))
 	}
-	command.AddCommand(newReportCommand(), newCompareCommand())
+	command.AddCommand(newReportCommand(), newCompareCommand(), newWatchCommand())
 	command.CompletionOptions.DisableDefaultCmd = true
 	return command
 }
@@ -81,12 +82,24 @@ latency. It exits with status 1 if an answer was wrong, a request failed, a meas
 func newReportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "report FILE...",
-		Short:   "Merge and print the JSON reports of the generators of one run",
-		Example: "  ringlog-bench report generator-*.json --from 1m --to 2m --exclude-nodes 3",
+		Short:   "Merge and print the JSON reports of the generators of one run, with the records of its machines",
+		Example: "  ringlog-bench report generator-*.json *.machine.zst --from 1m --to 2m --exclude-nodes 3",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	printOptions := addPrintFlags(command.Flags())
-	command.RunE = func(command *cobra.Command, paths []string) error {
+	metricPattern := command.Flags().String("metrics", "", "also print the nodes' metrics whose names match this regular `expression`")
+	command.RunE = func(command *cobra.Command, paths []string) (err error) {
+		if *metricPattern != "" {
+			if printOptions.MetricPattern, err = regexp.Compile(*metricPattern); err != nil {
+				return fmt.Errorf("--metrics: %w", err)
+			}
+		}
+		if printOptions.Machines, paths, err = readMachineRecords(paths); err != nil {
+			return err
+		}
+		if len(paths) == 0 {
+			return errors.New("no file is the report of a generator")
+		}
 		reports, err := readReports(paths)
 		if err != nil {
 			return err

@@ -17,7 +17,7 @@
 //   - An open loop (--rate) sends on a fixed schedule, and counts latency from the scheduled time. Each tenant's
 //     baseline is its ordinary rate. Its searches count toward its CPU time.
 //   - A request begins at a random node. After a failure, or --attempt-timeout for a push, it moves to the next node,
-//     with backoff. Only a 429 in a burst of over 10x is not retried.
+//     with backoff. An expected 429 is retried only with --agent-backoff.
 //
 // # Compaction and reports
 //
@@ -63,17 +63,15 @@
 //
 // # Several machines
 //
-//   - The output directory gets logs, reports, profiles, the nodes' metrics for every 30 s, and each machine's idle
-//     time, packets and bytes for every 10 s.
-//   - The script's --fault kill:2@120+60 kills node 2 for a minute; the other actions are pause and half-cpu. Name
-//     stopped or disconnected nodes in --faulty-nodes. Generators log the nodes of the largest tenant's shard.
+//   - The output directory gets logs, reports, profiles, and the record of package machine.
+//   - The script's --fault kill:2@120+60 kills node 2 for a minute; the other actions are pause and half-cpu. Generators
+//     log the nodes of the largest tenant's shard.
 //   - --read-rate, --probe-rate, --heavy-queries, --hot-streams and --verify-lines apply to each generator. Other rates
 //     are totals.
 //   - Each generator writes to all tenants, on streams with its own cluster label, and verifies its own lines.
 //     Generators wait for each other between stages.
-//   - Generator 0 also measures, flushes and compacts the servers, and sends the incident searches, so give it two
-//     cores. It checks those searches against the pushes of all generators, whose acknowledgements it fetches every 100
-//     ms.
+//   - Generator 0 also measures, flushes and compacts the servers, and sends the incident searches. It checks those
+//     against the pushes of all generators, whose acknowledgements it fetches every 100 ms.
 //   - By default every generator counts every tenant, so that work grows with the square of the load. With
 //     --verify-totals, one generator counts a tenant's lines by cluster and compares them with the totals of all
 //     generators, which they exchange through the tenant bench-totals. Counts by service are then not checked.

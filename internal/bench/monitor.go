@@ -1,18 +1,14 @@
 package bench
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"maps"
-	"net/http"
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
 
+	"ringlog/internal/bench/machine"
 	"ringlog/internal/bucket"
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
@@ -20,7 +16,7 @@ import (
 
 // The metrics that a run reads.
 const (
-	cpuMetric                = "process_cpu_seconds_total"
+	cpuMetric                = machine.CPUMetric
 	residentMetric           = "process_resident_memory_bytes"
 	level0EntriesMetric      = "ringlog_compactor_level0_entries_total"
 	bucketRequestsMetric     = "ringlog_bucket_requests_total"
@@ -43,36 +39,6 @@ const (
 var counterMetrics = []string{ruleOperationsMetric, ruleSuccessesMetric,
 	level0EntriesMetric, bucketRequestsMetric, bucketReadsMetric, bucketRangeReadsMetric,
 	bucketBytesMetric, bucketWrittenBytesMetric, crossZoneBytesMetric}
-
-// fetchMetrics returns the sum of the series of each counter and gauge of server, under NAME for all of them and under
-// NAME{LABEL="VALUE"} for those with that label.
-func fetchMetrics(ctx context.Context, server *client.Client, timeout time.Duration) (map[string]float64, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	body, err := server.Do(ctx, client.Request{Method: http.MethodGet, Path: "/metrics"})
-	if err != nil {
-		return nil, err
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
-	if err != nil {
-		return nil, fmt.Errorf("parse /metrics: %w", err)
-	}
-	if families[cpuMetric] == nil {
-		return nil, fmt.Errorf("/metrics lacks %s", cpuMetric)
-	}
-	metrics := map[string]float64{}
-	for name, family := range families {
-		for _, series := range family.GetMetric() {
-			value := series.GetCounter().GetValue() + series.GetGauge().GetValue() + series.GetUntyped().GetValue()
-			metrics[name] += value
-			for _, label := range series.GetLabel() {
-				metrics[fmt.Sprintf("%s{%s=%q}", name, label.GetName(), label.GetValue())] += value
-			}
-		}
-	}
-	return metrics, nil
-}
 
 // incarnation identifies one lifetime of a server, so that its counters survive a restart.
 type incarnation struct {
@@ -164,7 +130,7 @@ func (m *monitor) sampleServer(ctx context.Context, name string, server *client.
 	if m.isFaulty[name] {
 		timeout = statusTimeout
 	}
-	metrics, err := fetchMetrics(ctx, server, timeout)
+	metrics, err := machine.FetchMetrics(ctx, server, timeout)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"ringlog/internal/bench/machine"
 )
 
 // PrintOptions select and divide the operations in the printed table.
@@ -22,6 +25,9 @@ type PrintOptions struct {
 	// ExcludedNodes omits the operations whose first attempt went to one of these nodes.
 	ExcludedNodes    []int
 	ByWindow, ByNode bool
+	// Machines add the tables of where the time went. MetricPattern, unless it is nil, selects further rows for them.
+	Machines      []*machine.Record
+	MetricPattern *regexp.Regexp
 }
 
 // PrintText writes r for a human reader. The last rows are the headline figures and the verdict.
@@ -41,6 +47,7 @@ func (r *Report) PrintText(output io.Writer, options PrintOptions) error {
 	r.printOperations(table, options, cells, "", func(key CellKey) CellKey { key.Node, key.Window = 0, 0; return key })
 	r.printWindowUsage(table, options)
 	r.printServers(table, options)
+	r.printTimeTable(table, options, cells)
 	r.printSuite(table)
 	for _, key := range slices.Sorted(maps.Keys(r.FirstErrors)) {
 		fmt.Fprintf(table, "first error (%s): %s\n", key, r.FirstErrors[key])
@@ -149,7 +156,7 @@ func (r *Report) printServers(table io.Writer, options PrintOptions) {
 		return
 	}
 	fmt.Fprintln(table, "server\tCPU s\tcores in the selected windows\tpeak RSS")
-	names := slices.SortedFunc(maps.Keys(r.PeakRSS), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+	names := slices.SortedFunc(maps.Keys(r.PeakRSS), compareNames)
 	var nodeCores []float64
 	for _, name := range names {
 		var cpuSeconds, windowCPUSeconds, windowSeconds float64

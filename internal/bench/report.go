@@ -107,7 +107,8 @@ type Stage struct {
 	Duration   time.Duration      `json:"duration"`
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
 	// Counters holds the increase of each of counterMetrics.
-	Counters map[string]float64 `json:"counters"`
+	Counters  map[string]float64 `json:"counters"`
+	StartTime time.Time          `json:"start_time"`
 }
 
 // Verification is one completed check of the stored lines.
@@ -117,6 +118,7 @@ type Verification struct {
 	TotalCount        int           `json:"total_count"`
 	ComparedLineCount int64         `json:"compared_line_count"`
 	Duration          time.Duration `json:"duration"`
+	StartTime         time.Time     `json:"start_time"`
 }
 
 // SuiteResult is the cost of one search of the suite.

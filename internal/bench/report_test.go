@@ -31,8 +31,8 @@ func newGeneratorReport(generatorIndex int, latency time.Duration) *Report {
 		Config: Config{Window: 10 * time.Second, Workload: workload.Config{GeneratorCount: 2}}}
 	if generatorIndex == 0 {
 		counters := map[string]float64{bucketRequestsMetric: 3, bucketBytesMetric: 15e5, bucketWrittenBytesMetric: 1e6, crossZoneBytesMetric: 4e5}
-		report.Stages = []Stage{{"load", time.Second, map[string]float64{"node-0": 1, "objstore": 0.5}, counters},
-			{"flush", time.Second, map[string]float64{"node-0": 0.5}, counters}}
+		report.Stages = []Stage{{Name: "load", Duration: time.Second, CPUSeconds: map[string]float64{"node-0": 1, "objstore": 0.5}, Counters: counters},
+			{Name: "flush", Duration: time.Second, CPUSeconds: map[string]float64{"node-0": 0.5}, Counters: counters}}
 		report.StoredBytes, report.Level0Entries = 1e6, 2020
 	}
 	return report

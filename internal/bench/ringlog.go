@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/machine"
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
@@ -77,7 +78,7 @@ func (s *ringlogSystem) waitForBackgroundMerges(ctx context.Context) error {
 	for time.Since(lastUploadTime) < shortPublishInterval+2*shortCompactionInterval && wait.Sleep(ctx, time.Second) {
 		for index, node := range s.operators {
 			// The monitor reports a node that should answer and does not.
-			metrics, _ := fetchMetrics(ctx, node, statusTimeout)
+			metrics, _ := machine.FetchMetrics(ctx, node, statusTimeout)
 			if metrics[bucketWrittenBytesMetric] > uploadedBytes[index]+maxIdleBytesPerNode {
 				lastUploadTime = time.Now()
 			}

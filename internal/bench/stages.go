@@ -9,7 +9,10 @@ import (
 	"ringlog/internal/wait"
 )
 
-const stageCompaction = "compaction"
+const (
+	stageFlush      = "flush"
+	stageCompaction = "compaction"
+)
 
 // stage is a part of a run whose cost is measured.
 type stage struct {
@@ -23,7 +26,7 @@ type stage struct {
 
 func (r *run) listStages() (stages []stage) {
 	if r.Load.SpansMonth {
-		return []stage{{name: "load", execute: r.runMonthLoad}, {name: "flush", execute: r.system.flushData},
+		return []stage{{name: "load", execute: r.runMonthLoad}, {name: stageFlush, execute: r.system.flushData},
 			{name: stageCompaction, execute: r.system.compactData, isVerified: true, hasSuite: true}}
 	}
 	isRinglog := r.Target.System == SystemRinglog
@@ -34,7 +37,7 @@ func (r *run) listStages() (stages []stage) {
 	// VictoriaLogs acknowledges lines before they are searchable, so its first suite follows the flush.
 	load := stage{name: "load", execute: r.runLoad, isShared: true, isVerified: isVerifiable, hasSuite: isRinglog}
 	stages = append(append(stages, r.addRuleStages(load)...),
-		stage{name: "flush", execute: r.system.flushData, isVerified: isVerifiable || r.SkipsCompaction, hasSuite: !isRinglog})
+		stage{name: stageFlush, execute: r.system.flushData, isVerified: isVerifiable || r.SkipsCompaction, hasSuite: !isRinglog})
 	if r.SkipsCompaction {
 		return stages
 	}
@@ -99,7 +102,7 @@ func (r *run) runStage(ctx context.Context, s stage, previous usage) (current us
 		current = r.monitor.takeSample(ctx)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.report.Stages = append(r.report.Stages, Stage{s.name, duration, current.getCPUSince(previous), subtractValues(current.counters, previous.counters)})
+		r.report.Stages = append(r.report.Stages, Stage{s.name, duration, current.getCPUSince(previous), subtractValues(current.counters, previous.counters), startTime})
 		r.report.PeakRSS = current.peakRSS
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/machine"
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
@@ -48,9 +49,7 @@ func newClients(urls []string, token string, httpClient *http.Client) ([]*client
 
 // fetchStatus returns the body of GET path within statusTimeout.
 func fetchStatus(ctx context.Context, server *client.Client, path string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	return server.Do(ctx, client.Request{Method: http.MethodGet, Path: path})
+	return machine.FetchPath(ctx, server, path, statusTimeout)
 }
 
 // waitUntil polls condition until it is true or fails, or ctx ends.

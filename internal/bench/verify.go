@@ -53,7 +53,7 @@ func (r *run) verifyData(ctx context.Context, stage string) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.report.Verifications = append(r.report.Verifications, Verification{stage, totalCount, comparedCount.Load(), time.Since(startTime)})
+	r.report.Verifications = append(r.report.Verifications, Verification{stage, totalCount, comparedCount.Load(), time.Since(startTime), startTime})
 	return nil
 }
 

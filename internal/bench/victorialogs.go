@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/machine"
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/model"
@@ -113,7 +114,7 @@ func (s *victoriaLogsSystem) flushData(ctx context.Context) error {
 		return err
 	}
 	return waitUntil(ctx, func() (bool, error) {
-		metrics, err := fetchMetrics(ctx, s.server, metricsTimeout)
+		metrics, err := machine.FetchMetrics(ctx, s.server, metricsTimeout)
 		return metrics[`vl_storage_parts{type="storage/inmemory"}`] == 0, err
 	})
 }
@@ -128,7 +129,7 @@ func (s *victoriaLogsSystem) compactData(ctx context.Context) error {
 func (s *victoriaLogsSystem) waitForBackgroundMerges(ctx context.Context) error {
 	lastMergeTime := time.Now()
 	return waitUntil(ctx, func() (bool, error) {
-		metrics, err := fetchMetrics(ctx, s.server, metricsTimeout)
+		metrics, err := machine.FetchMetrics(ctx, s.server, metricsTimeout)
 		if metrics["vl_active_force_merges"]+metrics["vl_active_merges"] > 0 {
 			lastMergeTime = time.Now()
 		}

@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/slowtest"
+	"ringlog/internal/version"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -74,6 +75,7 @@ func TestT5NodeServesNoRingFromBeforeItsRegistration(t *testing.T) {
 	}
 	state := ringtest.NewRing(t, peers).Clone()
 	state.ClusterID = require.Value(identity.Load(ctx, store, "")).ID
+	state.ClusterVersion = version.Supported.Min
 	first := require.Value(ring.Write(ctx, store, ring.Stored{}, require.Value(ring.New(state))))
 
 	exit := make(chan error, 1)
