@@ -16,7 +16,10 @@ var (
 	manifestFormat = envelope.Format{Magic: "RLC", Version: 2}
 	// pageFormat wraps the CBOR value of a page, and then its stored Rollup if it has one.
 	pageFormat = envelope.Format{Magic: "RLC", Version: 3}
-	// rootFormat wraps a root without Removals, and rootFormat5 any other.
+	// pageFormat4 replaces pageFormat for a page with a spare object.
+	pageFormat4 = envelope.Format{Magic: "RLC", Version: 4}
+	// rootFormat6 wraps a root that lists a spare object itself, rootFormat5 any other with Removals, and rootFormat the rest.
+	rootFormat6 = envelope.Format{Magic: "RLC", Version: 6}
 	rootFormat5 = envelope.Format{Magic: "RLC", Version: 5}
 	rootFormat  = envelope.Format{Magic: "RLC", Version: 4}
 	rootFormat3 = envelope.Format{Magic: "RLC", Version: 3}
@@ -49,25 +52,30 @@ type rootVersion3 struct {
 	Expiries                                   [][2]int64
 }
 
+// rootVersion5 is also format 6, in which Removals may be nil.
 type rootVersion5 struct {
 	_        struct{} `cbor:",toarray"`
 	Root     root
-	Removals RemovalRecord
+	Removals *RemovalRecord
 }
 
 func encodeRoot(value root, version uint64) ([]byte, error) {
-	if value.Removals == nil {
+	format := rootFormat5
+	if hasSpareObject(value.Tree.Objects) {
+		format = rootFormat6
+	} else if value.Removals == nil {
 		return document.NewCBORCodec[root](rootFormat).Encode(value, version)
 	}
-	return document.NewCBORCodec[rootVersion5](rootFormat5).Encode(rootVersion5{Root: value, Removals: *value.Removals}, version)
+	return document.NewCBORCodec[rootVersion5](format).Encode(rootVersion5{Root: value, Removals: value.Removals}, version)
 }
 
 func decodeRoot(data []byte) (root, uint64, error) {
-	if stored, version, err := document.NewCBORCodec[rootVersion5](rootFormat5).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
-		if err == nil {
-			stored.Root.Removals = &stored.Removals
+	for _, format := range [...]envelope.Format{rootFormat6, rootFormat5} {
+		stored, version, err := document.NewCBORCodec[rootVersion5](format).Decode(data)
+		if !errors.Is(err, envelope.ErrUnsupportedVersion) {
+			stored.Root.Removals = stored.Removals
+			return stored.Root, version, err
 		}
-		return stored.Root, version, err
 	}
 	value, version, err := decodeEarlierRoot(data)
 	if errors.Is(err, envelope.ErrUnsupportedVersion) {

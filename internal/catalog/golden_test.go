@@ -47,6 +47,10 @@ func TestPageFormats(t *testing.T) {
 			return encodePage(value, rollupFormat.Wrap(value.Objects[0].Rollup), new(pageReference))
 		},
 		func(data []byte) (*page, error) { return decodePage("v3.page", data) })
+	content.Objects[0].IsSpare = true
+	goldentest.RequireCodec(t, "v4.page", &content,
+		func(value *page) ([]byte, error) { return encodePage(value, nil, new(pageReference)) },
+		func(data []byte) (*page, error) { return decodePage("v4.page", data) })
 }
 
 func TestMarkerFormats(t *testing.T) {
@@ -97,8 +101,8 @@ func TestRootFormats(t *testing.T) {
 		PurgedRange: model.TimeRange{Min: 1, Max: 2}, PurgeTime: 3, UnknownExpiryRange: model.TimeRange{Min: 4, Max: 5},
 		Deletions: model.Deletions{{Query: "{}", TimeRange: model.TimeRange{Min: 6, Max: 7}}}, OmissionCount: 8, AbandonedBytes: 9,
 	}
-	for name, removals := range map[string]*RemovalRecord{"v4.root": nil, "v5.root": &removals} {
-		expected.Removals = removals
+	for name, removals := range map[string]*RemovalRecord{"v4.root": nil, "v5.root": &removals, "v6.root": &removals, "v6-without-removals.root": nil} {
+		expected.Removals, object.IsSpare, object.IsChecked = removals, name[1] == '6', name[1] != '6'
 		goldentest.RequireCodec(t, name, expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 			func(data []byte) (root, error) {
 				value, _, err := rootCodec.Decode(data)

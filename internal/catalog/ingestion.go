@@ -7,7 +7,7 @@ import (
 )
 
 // IngestionCounter is the size of the distinct entries that a tenant has published, plus that of the duplicates that its manifest
-// lists. It changes in the same conditional PUT as the objects, so no failure makes the two disagree.
+// lists outside spare objects. It changes in the same conditional PUT as the objects, so no failure makes the two disagree.
 type IngestionCounter struct {
 	_        struct{} `cbor:",toarray"`
 	RawBytes int64
@@ -39,7 +39,7 @@ func (m *Manifest) LimitCredit(ctx context.Context, creditBytes int64) int64 {
 	}
 	removedBytes := current.Ingestion.RawBytes
 	if err := m.VisitObjects(ctx, model.AllTime, func(object *Object) bool {
-		removedBytes -= object.Section.RawBytes
+		removedBytes -= object.getCountedBytes()
 		return true
 	}); err != nil {
 		return creditBytes
@@ -47,19 +47,33 @@ func (m *Manifest) LimitCredit(ctx context.Context, creditBytes int64) int64 {
 	return min(creditBytes, max(0, removedBytes))
 }
 
-// SumRawBytes returns the size of the entries of objects.
+// getCountedBytes returns the share of o in the IngestionCounter.
+func (o *Object) getCountedBytes() int64 {
+	if o.IsSpare {
+		return 0
+	}
+	return o.Section.RawBytes
+}
+
+// ListPublishedObjects returns the objects whose entries c adds to the IngestionCounter if it removes none.
+func (c *Change) ListPublishedObjects() []Object {
+	return append(OmitSpareObjects(c.Add), clearSpareFlags(c.ClearSpare)...)
+}
+
+// SumRawBytes returns the size of the entries of those objects that are not spare.
 func SumRawBytes(objects []Object) (rawBytes int64) {
 	for index := range objects {
-		rawBytes += objects[index].Section.RawBytes
+		rawBytes += objects[index].getCountedBytes()
 	}
 	return rawBytes
 }
 
 // measureIngestedBytes returns the effect of c on the IngestionCounter of current, and whether that may be too low.
 func (c *Change) measureIngestedBytes(ctx context.Context, current *Manifest) (rawBytes int64, hasOmission bool, err error) {
-	if len(c.Remove) == 0 || c.MeasureCredit == nil && c.DuplicateCount > 0 {
+	if len(c.Remove) == 0 || c.MeasureCredit == nil && (c.DuplicateCount > 0 || hasSpareObject(c.Add)) {
 		rawBytes = SumRawBytes(c.Add) - SumRawBytes(c.Remove)
 	}
+	rawBytes += SumRawBytes(clearSpareFlags(c.ClearSpare))
 	if c.MeasureCredit == nil {
 		return rawBytes, false, nil
 	}

@@ -32,7 +32,7 @@ type root struct {
 	Ingestion       IngestionCounter
 	// Expiries is least recent first.
 	Expiries []model.Expiry
-	// Removals is immutable. Only format 5 has it.
+	// Removals is immutable. Only formats 5 and 6 have it.
 	Removals *RemovalRecord `cbor:"-"`
 }
 

@@ -53,6 +53,17 @@ type Object struct {
 	PurgeDigest uint64 `cbor:"19,keyasint,omitempty"`
 	// RollupDetails is empty, or is set by SetRollup. It is ignored unless IsChecked is set.
 	RollupDetails []byte `cbor:"20,keyasint,omitempty"`
+	// IsSpare is set if each entry is also in an object without IsSpare (I14). It excludes IsChecked and IsJoined. See spare.go.
+	IsSpare bool `cbor:"21,keyasint,omitempty" since:"3"`
+}
+
+// GetTimeRange returns the smallest range that contains the timestamps of objects.
+func GetTimeRange(objects []Object) model.TimeRange {
+	timeRange := model.EmptyTimeRange
+	for index := range objects {
+		timeRange = timeRange.Union(objects[index].Section.TimeRange)
+	}
+	return timeRange
 }
 
 // objectVersion1 is an Object in a page or a root of format 1.

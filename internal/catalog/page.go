@@ -132,6 +132,9 @@ func decodePage(key string, data []byte) (*page, error) {
 
 func (p *page) decodeCurrentFormat(data []byte) error {
 	payload, err := pageFormat.Unwrap(data)
+	if errors.Is(err, envelope.ErrUnsupportedVersion) {
+		payload, err = pageFormat4.Unwrap(data)
+	}
 	if err == nil {
 		_, err = envelope.UnmarshalFirstCBOR(payload, p)
 	}
@@ -147,7 +150,11 @@ func encodePage(content *page, storedRollup []byte, reference *pageReference) ([
 	if len(storedRollup) > 0 {
 		reference.RollupOffset, reference.RollupLength = uint32(len(pageFormat.Magic)+1+len(payload)), uint32(len(storedRollup))
 	}
-	return pageFormat.Wrap(append(payload, storedRollup...)), err
+	format := pageFormat
+	if hasSpareObject(content.Objects) {
+		format = pageFormat4
+	}
+	return format.Wrap(append(payload, storedRollup...)), err
 }
 
 func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, content *page) (pageReference, error) {

@@ -24,7 +24,7 @@ func (s *Store) buildPageRollup(ctx context.Context, tenant string, content *pag
 		return nil, nil
 	}
 	builder := rollupBuilder{valuesByLabel: map[string]stringSet{}, services: stringSet{}, metadataNames: stringSet{}, totals: Totals{}}
-	builder.addObjects(content.Objects)
+	builder.addObjects(OmitSpareObjects(content.Objects))
 	err := s.visitRollups(ctx, tenant, content.Children, func(_ pageReference, rollup *Rollup) { builder.addRollup(rollup) })
 	if err != nil || builder.isIncomplete {
 		return nil, nil //nolint:nilerr // A damaged page must not fail the commits to its siblings.

@@ -6,17 +6,14 @@ import (
 	"slices"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/model"
 )
 
 // RecordPurge copies the PurgeDigest of objects to those of them that the manifest still lists. It returns the keys of the
 // replaced pages. A digest describes immutable content, so it needs no precondition.
 func (s *Store) RecordPurge(ctx context.Context, tenant string, objects []Object) (obsoleteKeys []string, err error) {
 	purged := make(map[ObjectID]*Object, len(objects))
-	timeRange := model.EmptyTimeRange
 	for index := range objects {
 		purged[objects[index].ID] = &objects[index]
-		timeRange = timeRange.Union(objects[index].Section.TimeRange)
 	}
 	manifest, err := s.ReadManifest(ctx, tenant)
 	if err != nil {
@@ -25,7 +22,7 @@ func (s *Store) RecordPurge(ctx context.Context, tenant string, objects []Object
 	_, err = manifest.update(ctx, func(current *Manifest, _ bool) (next *root, err error) {
 		obsoleteKeys = nil
 		// The other fields come from current, since CommitChecks may have changed them.
-		listed, err := current.ListObjects(ctx, timeRange)
+		listed, err := current.ListObjects(ctx, GetTimeRange(objects))
 		listed = slices.DeleteFunc(listed, func(object Object) bool { return purged[object.ID] == nil })
 		if err != nil || len(listed) == 0 {
 			return nil, err

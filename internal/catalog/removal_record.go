@@ -34,7 +34,7 @@ type RemovalRecord struct {
 	AbandonedBytes int64
 }
 
-// HasRemovalRecord reports whether the root has format 5. Otherwise GetRemovalRecord assumes the worst, and counts no omission.
+// HasRemovalRecord reports whether the root has a record. Otherwise GetRemovalRecord assumes the worst, and counts no omission.
 func (m *Manifest) HasRemovalRecord() bool { return m.snapshot.Value.Removals != nil }
 
 // GetRemovalRecord returns the record as of m.
@@ -131,8 +131,8 @@ func joinNearestDeletions(deletions model.Deletions) model.Deletions {
 
 // addLostObjects adds the timestamps of objects, whose entries are unknown.
 func (r *RemovalRecord) addLostObjects(objects []Object) {
-	for index := range objects {
-		r.addDeletion(model.Deletion{Query: model.AllStreamsQuery, TimeRange: objects[index].Section.TimeRange}, model.AllTime)
+	for _, object := range OmitSpareObjects(objects) {
+		r.addDeletion(model.Deletion{Query: model.AllStreamsQuery, TimeRange: object.Section.TimeRange}, model.AllTime)
 	}
 }
 
@@ -151,7 +151,7 @@ func (r *RemovalRecord) addChange(change Change, now time.Time) {
 	}
 	if change.IsDataLoss {
 		r.addLostObjects(change.Remove)
-		r.AbandonedBytes += SumRawBytes(change.Remove)
+		r.AbandonedBytes += max(SumRawBytes(change.Remove), 1) // LossMark needs a change for empty lines too.
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 // immutable page, and a range read fetches it. Late data, compaction, purges and retention replace pages, so no roll-up is ever
 // out of date, and none needs a PUT of its own. A reader that finds no roll-up descends to the next level.
 //
-// A roll-up describes the stored entries, deleted or not. All fields but Totals are unions, which copies of an entry do not affect.
+// A roll-up describes the stored entries, deleted or not. That of a page omits spare objects.
+// All fields but Totals are unions, which copies of an entry do not affect.
 type Rollup struct {
 	// LabelNames and Services are sorted. An empty service stands for the streams without that label.
 	LabelNames []string `cbor:"1,keyasint"`

@@ -102,6 +102,7 @@ type Store struct {
 	lastUploads sync.Map
 
 	listRingPartitions func(context.Context) ([]model.PartitionID, error)
+	isFeatureActive    func(version.Feature) bool
 	// markedPartitions has a key for each partition whose MarkPartition has succeeded.
 	markedPartitions sync.Map
 }
@@ -134,6 +135,7 @@ func NewStore(config Config) *Store {
 		pages: newCache(config.CacheBytes/4*3, (*page).estimateMemory),
 
 		listRingPartitions: config.ListRingPartitions,
+		isFeatureActive:    config.IsFeatureActive,
 	}
 }
 

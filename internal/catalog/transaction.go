@@ -123,6 +123,9 @@ type Change struct {
 	Add []Object
 	// Remove holds objects of the manifest whose unexpired entries are all in Add.
 	Remove []Object
+	// ClearSpare holds spare objects of the manifest that become ordinary unchecked ones. For the usage, that publishes their entries.
+	// The commit sets it if IsDataLoss is set.
+	ClearSpare []Object
 	// DuplicateCount is the number of entries of Remove that Add omits because another copy remains.
 	DuplicateCount int64
 	// MeasureCredit is called in each attempt. It may be nil if the change replaces objects and omits only duplicates.
@@ -150,8 +153,8 @@ type Change struct {
 // series of small commits would win every time.
 const maxAttemptsWithPages = 2
 
-// Commit applies change atomically. An added object loses IsChecked if it may share an entry with a checked one (T8).
-// It returns the keys that became unreferenced, which the caller may delete after
+// Commit applies change atomically. An added object loses IsChecked if it may share an entry with a checked one (T8), and IsSpare
+// if its holders may have been lost since Begin (T33). It returns the keys that became unreferenced, which the caller may delete after
 // the deletion delay. After any error the change may have applied, or may still apply, so the
 // added objects must be left to garbage collection.
 func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys []string, err error) {
@@ -183,6 +186,9 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 		safeChange.isContended = attemptCount > maxAttemptsWithPages
 		if safeChange.Add, t.unchecked, err = current.uncheckConflicts(ctx, change, t.Version()); err != nil {
 			return nil, err
+		}
+		if !hasSpareObject(change.Remove) && current.GetLossMark() != t.GetLossMark() {
+			safeChange.Add = clearSpareFlags(safeChange.Add)
 		}
 		next, obsoleteKeys, err = current.applyChange(ctx, safeChange)
 		if err == nil && change.CheckPrecondition != nil {
@@ -253,9 +259,17 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if len(change.Expired) > 0 {
 		next.addExpiries(change, m.store.getSettingsVersion(), m.store.environment.Now())
 	}
-	editor := treeEditor{base: m, isContended: change.isContended}
 	var err error
-	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
+	if change.IsDataLoss {
+		if change.ClearSpare, err = m.listDependentObjects(ctx, change.Remove); err != nil {
+			return nil, nil, err
+		}
+	}
+	added, removed := slices.Concat(change.Add, clearSpareFlags(change.ClearSpare)), slices.Concat(change.Remove, change.ClearSpare)
+	slices.SortFunc(added, compareObjects)
+	slices.SortFunc(removed, compareObjects)
+	editor := treeEditor{base: m, isContended: change.isContended}
+	if next.Tree, err = editor.editRoot(ctx, added, removed); err != nil {
 		return nil, nil, err
 	}
 	ingestedBytes, hasOmission, err := change.measureIngestedBytes(ctx, m)

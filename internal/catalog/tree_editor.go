@@ -129,12 +129,13 @@ func splitEvenly[Item any](items []Item, limit int) [][]Item {
 }
 
 // applyEdits returns objects with added and without removed, and the elements of removed that objects does not have.
-// An object whose IsChecked has changed is missing too (T32). All slices are sorted, and the arguments are not modified.
+// An object whose IsChecked or IsSpare has changed is missing too (T32).
+// All slices are sorted, and the arguments are not modified.
 func applyEdits(objects, added, removed []Object) (edited, missing []Object) {
 	edited = make([]Object, 0, len(objects)+len(added))
 	for _, object := range removed {
 		index, isFound := slices.BinarySearchFunc(objects, object.getSortKey(), compareObjectToKey)
-		if !isFound || objects[index].IsChecked != object.IsChecked {
+		if !isFound || objects[index].IsChecked != object.IsChecked || objects[index].IsSpare != object.IsSpare {
 			missing = append(missing, object)
 			continue
 		}

@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/version"
 )
 
 func (f *followTest) ListReplicas(model.PartitionID) []model.NodeID { return []model.NodeID{"replica"} }
@@ -29,7 +30,7 @@ func (f *followTest) FetchRecords(_ context.Context, _ []model.NodeID, partition
 func (f *followTest) makeTenantLarge() {
 	f.sequence += model.LargeTenantSequence
 	f.compactor = compactor.New(compactor.Config{
-		Store: catalog.NewStore(catalog.Config{Bucket: f.store}), Replicas: f, RoundInterval: time.Microsecond, Logger: slog.New(slog.DiscardHandler),
+		Store: catalog.NewStore(catalog.Config{Bucket: f.store, IsFeatureActive: func(version.Feature) bool { return true }}), Replicas: f, RoundInterval: time.Microsecond, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -140,6 +140,17 @@ func TestT7CopyOfCheckedEntryCountsOnce(t *testing.T) {
 	w.checkQuery(t, histogramQuery, histogramSteps)
 }
 
+func TestI14CountReadsNoSpareObject(t *testing.T) {
+	w := newPublishedWorld(t)
+	expectedCount := w.checkQuery(t, histogramQuery, histogramSteps).ProcessedLines
+	w.sendPush(w.pushes[5], 1)
+	w.flushPartition(1, 0)
+	w.publishRun(1, roundLayout)
+	if actualCount := w.checkQuery(t, histogramQuery, histogramSteps).ProcessedLines; actualCount != expectedCount {
+		t.Errorf("the count has processed %d lines after a resend, expected %d", actualCount, expectedCount)
+	}
+}
+
 // TestT12PublicationDuringCountRepeatsOnlyItsSources replans with a root that lists the moved entries as checked.
 func TestT12PublicationDuringCountRepeatsOnlyItsSources(t *testing.T) {
 	// The third read is that of a candidate.

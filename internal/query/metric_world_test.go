@@ -125,8 +125,8 @@ func (w *metricWorld) sendPush(runs []model.Run, partitions ...int) {
 
 // runLayout describes a sorted run.
 type runLayout struct {
-	isChecked, withTimestamps, hasTotals bool
-	pageLimits                           catalog.PageLimits
+	isChecked, isSpare, withTimestamps, hasTotals bool
+	pageLimits                                    catalog.PageLimits
 	// objectEntries is the size of an object.
 	objectEntries int
 	options       block.WriterOptions
@@ -138,7 +138,8 @@ func (c *testCluster) openObject(key string) block.ReadFunc {
 	return func(offset int64, dst []byte) error { return c.store.ReadRange(c.t.Context(), key, offset, dst) }
 }
 
-// publishRun replaces the level-0 objects of partition with a sorted run. Earlier copies go to another one (T11).
+// publishRun replaces the level-0 objects of partition with a sorted run. Earlier copies go to another one (T11), and
+// later ones to a spare one.
 func (c *testCluster) publishRun(partition int, layout runLayout) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -180,6 +181,8 @@ func (c *testCluster) publishRun(partition int, layout runLayout) {
 	change.Add = c.uploadRun(transaction, entries[probe.Absent], layout)
 	layout.isChecked = false
 	change.Add = append(change.Add, c.uploadRun(transaction, entries[probe.EarlierCopy], layout)...)
+	layout.isSpare = true
+	change.Add = append(change.Add, c.uploadRun(transaction, entries[probe.Copy], layout)...)
 	mustSucceed(transaction.Commit(c.t.Context(), change))
 	c.publishCount++
 }
@@ -195,6 +198,7 @@ func (c *testCluster) uploadRun(transaction *catalog.Transaction, entries []mode
 		data, _, err := writer.Finish()
 		object := transaction.NewObject()
 		object.Section, object.SortedRun, object.IsChecked = info.Section, sortedRun, layout.isChecked
+		object.IsSpare = layout.isSpare
 		object.SetKeyBounds(info.FirstKey, info.LastKey)
 		if data = mustSucceed(data, err); layout.isChecked {
 			object.PlacementKey = c.allocateID().Sequence

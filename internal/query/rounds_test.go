@@ -12,11 +12,12 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/version"
 )
 
 // rewriteObjects runs job on the objects that selectObjects returns, and commits the result.
 func (c *testCluster) rewriteObjects(job merge.Job, selectObjects func(*catalog.Manifest) []catalog.Object) {
-	store := catalog.NewStore(catalog.Config{Bucket: c.store})
+	store := catalog.NewStore(catalog.Config{Bucket: c.store, IsFeatureActive: func(version.Feature) bool { return true }})
 	job.Transaction = mustSucceed(store.Begin(c.t.Context(), testTenant))
 	job.Replaced = selectObjects(job.Transaction.Manifest)
 	if len(job.Replaced) == 0 {

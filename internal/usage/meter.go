@@ -137,6 +137,9 @@ func (m meter) measureManifest(ctx context.Context, manifest *catalog.Manifest, 
 			return Measurement{}, err
 		}
 		measurement.StoredBytes += object.Size
+		if object.IsSpare {
+			continue
+		}
 		measurement.addStoredBytes(object.Section.TimeRange, object.Section.RawBytes)
 		switch {
 		case object.IsChecked:

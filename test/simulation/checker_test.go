@@ -241,7 +241,7 @@ func (w *world) markCommittedEntries(tenant string) {
 	}
 }
 
-// openManifest checks that every object of the tenant's manifest exists (I7), and I13. It returns their sections.
+// openManifest checks that every object of the tenant's manifest exists (I7), I13 and I14. It returns their sections.
 func (w *world) openManifest(tenant string) (sources []block.Source) {
 	if w.damagedDocuments[catalog.ManifestKey(tenant)] {
 		return nil
@@ -262,7 +262,44 @@ func (w *world) openManifest(tenant string) (sources []block.Source) {
 		return nil
 	}
 	w.checkDisjointness(tenant, objects)
+	w.checkHolders(tenant, objects)
 	return sources
+}
+
+// checkHolders checks I14: each entry of a spare object is also in an object that is not spare, unless it is expired or deleted.
+func (w *world) checkHolders(tenant string, objects []catalog.Object) {
+	holders := catalog.OmitSpareObjects(objects)
+	if len(holders) == len(objects) {
+		return
+	}
+	w.countEvent("a manifest has a spare object")
+	isHeld := map[*entry]bool{}
+	for _, e := range w.listObjectEntries(tenant, holders) {
+		isHeld[e] = true
+	}
+	for _, e := range w.listObjectEntries(tenant, objects) {
+		if !isHeld[e] && !w.isExpired(e) {
+			w.fail("only a spare object of tenant %s has entry %d", tenant, e.index)
+		}
+	}
+}
+
+// listObjectEntries returns the entries that queries find in the readable ones of objects.
+func (w *world) listObjectEntries(tenant string, objects []catalog.Object) (entries []*entry) {
+	for _, object := range objects {
+		source, err := w.openSection(object.Key(), object.Section)
+		if err != nil {
+			continue
+		}
+		merged := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime, Exclusions: w.getExpiries(tenant)})
+		for merged.Next() {
+			for _, stored := range merged.Run().Entries {
+				entries = append(entries, w.entries[binary.LittleEndian.Uint32(stored.Line)])
+			}
+		}
+		merged.Close()
+	}
+	return entries
 }
 
 // checkDisjointness checks I13: the checked objects of a manifest share no entry.
@@ -272,7 +309,7 @@ func (w *world) checkDisjointness(tenant string, objects []catalog.Object) {
 		if object.IsChecked {
 			source, _ := w.openSection(object.Key(), object.Section) // The caller has just opened it.
 			sources = append(sources, source)
-		} else if object.PlacementKey != 0 {
+		} else if object.PlacementKey != 0 && !object.IsSpare {
 			w.countEvent("a round's object is unchecked")
 		}
 	}

@@ -89,7 +89,7 @@ func newRoundTrap(t *testing.T) *trap {
 	return s
 }
 
-// requireEntryCounts checks the manifest, and the numbers of entries in its checked and in its unchecked objects.
+// requireEntryCounts checks the manifest, and the numbers of entries in its checked and in its unchecked objects, without the spare ones.
 func (s *trap) requireEntryCounts(checkedCount, uncheckedCount int64) {
 	s.checkPublished()
 	manifest, err := s.checkerCatalog.ReadManifest(context.Background(), "a")
@@ -97,7 +97,9 @@ func (s *trap) requireEntryCounts(checkedCount, uncheckedCount int64) {
 	counts := map[bool]int64{}
 	for object, err := range manifest.ScanObjects(context.Background(), catalog.Filter{TimeRange: model.AllTime}) {
 		s.checkError(err)
-		counts[object.IsChecked] += object.Section.EntryCount
+		if !object.IsSpare {
+			counts[object.IsChecked] += object.Section.EntryCount
+		}
 	}
 	if actual, expected := []int64{counts[true], counts[false]}, []int64{checkedCount, uncheckedCount}; !slices.Equal(actual, expected) {
 		s.fail("the checked and the unchecked objects have %v entries, expected %v", actual, expected)
@@ -105,7 +107,7 @@ func (s *trap) requireEntryCounts(checkedCount, uncheckedCount int64) {
 }
 
 // e is published, resent to another partition, and offered again.
-func TestT7RoundOmitsPublishedEntries(t *testing.T) {
+func TestT7RoundChecksNoPublishedEntry(t *testing.T) {
 	s := newRoundTrap(t)
 	e := s.addEntry("a")
 	s.startRound(s.a, e)()

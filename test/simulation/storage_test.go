@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/parallel"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/version"
 )
 
 // expiringTenant is the only tenant with a retention.
@@ -41,7 +42,8 @@ func (w *world) newCatalog(now func() time.Time, peers catalog.Peers, announceRi
 		store = classifiedBucket{store}
 	}
 	return catalog.New(catalog.Config{
-		Bucket: store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
+		IsFeatureActive: func(version.Feature) bool { return true },
+		Bucket:          store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 3, Children: 2},
 		Environment: &catalog.Environment{
 			Incarnation: w.drawIncarnation(), Random: w.random.Uint64, Now: now, Sleep: w.sleepInEnvironment,
 			Runner: parallel.Runner{IsSequential: true},

@@ -101,7 +101,7 @@ func (s *Service) newLeafQuery(query *plan.Query, tracker *snapshot.Tracker) *le
 // aggregateScope chooses the base, and fills l.total and l.duplicates. aggregateBase adds l.base to l.total.
 func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggregateBase func(context.Context, wire.Cell) error) error {
 	listed := l.tracker.GetSnapshot()
-	sources := plan.ListSources(listed)
+	sources := l.listSources(listed)
 	if !l.dependsOnOrder {
 		l.base = deduplicate.SelectBase(sources)
 	}
@@ -119,6 +119,13 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggrega
 		return l.aggregateOverlay(groupContext, overlay{cell: scope, listed: listed, sources: l.omitBase(sources)})
 	})
 	return group.Wait()
+}
+
+// listSources omits the spare objects of listed (I14), unless the result depends on which copy of an entry is the earliest.
+func (l *leafQuery) listSources(listed *snapshot.Snapshot) []plan.Source {
+	return slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool {
+		return !l.dependsOnOrder && source.Section != nil && source.Section.Object != nil && source.Section.Object.IsSpare
+	})
 }
 
 func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {

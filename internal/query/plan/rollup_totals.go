@@ -14,7 +14,7 @@ import (
 // The totals of roll-ups replace a scan only in the periods for which all of the following hold in one snapshot:
 //
 //   - The period lies within the scope, and so within the retention, and no step edge cuts it.
-//   - Every source that overlaps it is a checked object, so no entry has a copy (I13).
+//   - Every source that overlaps it is a checked object or a spare one, so the former have each entry once (I13, I14).
 //   - No deletion overlaps it.
 //   - No roll-up that overlaps it has a label or metadata that the query reads, other than the service.
 //
@@ -151,7 +151,7 @@ func (l *totalsListing) divideCell(listed *snapshot.Snapshot) (covered, uncovere
 		l.requireScan(record.TimeRange)
 	}
 	for _, section := range listed.Sections {
-		if section.Object == nil || !section.Object.IsChecked {
+		if section.Object == nil || !section.Object.IsChecked && !section.Object.IsSpare {
 			l.requireScan(section.Summary.TimeRange)
 		}
 	}

@@ -55,12 +55,13 @@ func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transac
 		removed = append(removed, run.Objects...)
 		rawBytes += run.RawBytes
 	}
-	isSealed := r.isLast && rawBytes >= finishedRunBytes || !r.isForced && merge.SumRunBytes(runs) >= merge.SealedRunBytes
+	isSealed := r.isLast && rawBytes >= merge.FinishedRunBytes || !r.isForced && merge.SumRunBytes(runs) >= merge.SealedRunBytes
+	isSealed = isSealed || runs[0].IsSpare
 	// Counts rely on the summaries of checked objects, so their entries never return to the fast encoding.
 	isDense := isSealed || r.isLast || slices.ContainsFunc(runs, func(run merge.SortedRun) bool { return run.IsChecked })
 	output, err := r.config.Merger.Run(ctx, merge.Job{
 		Transaction: transaction, Inputs: merge.NewInputs(runs), Replaced: removed, TimeRange: r.timeRange, IsDense: isDense,
-		IsSealed: isSealed, Class: sched.Compaction, Workers: r.workers,
+		IsSealed: isSealed, IsSpare: runs[0].IsSpare, Class: sched.Compaction, Workers: r.workers,
 	})
 	if errors.Is(err, block.ErrMemoryLimit) && len(runs) > block.MinMergeSources {
 		if r.isLast {

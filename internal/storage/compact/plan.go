@@ -16,8 +16,6 @@ const (
 	tierBits  = 3
 	// firstTierBytes is the size below which all sorted runs belong to one tier.
 	firstTierBytes = 256 << 10
-	// A checked run of at least finishedRunBytes of lines is finished: encoding it again would save only a few percent.
-	finishedRunBytes = 2 << 20
 
 	// The delays below are in compaction intervals.
 
@@ -44,7 +42,7 @@ func selectBackgroundRuns(runs []merge.SortedRun, day int64, now time.Time, inte
 	}
 	// A large run in the final encoding needs only a probe.
 	if index := slices.IndexFunc(runs, func(run merge.SortedRun) bool {
-		return run.IsDense && run.RawBytes >= finishedRunBytes && run.CreatedAt.Unix() < now.Unix()
+		return run.IsDense && run.RawBytes >= merge.FinishedRunBytes && run.CreatedAt.Unix() < now.Unix()
 	}); index >= 0 {
 		return runs[index : index+1], true
 	}
@@ -79,7 +77,9 @@ func splitByTier(runs []merge.SortedRun) (tiers [][]merge.SortedRun) {
 	return tiers
 }
 
-func isFinished(run merge.SortedRun) bool { return run.IsChecked && run.RawBytes >= finishedRunBytes }
+func isFinished(run merge.SortedRun) bool {
+	return run.IsChecked && run.RawBytes >= merge.FinishedRunBytes
+}
 
 // isFinalForm reports whether the unfinished sorted runs of one day are at most one, which is checked.
 func isFinalForm(runs []merge.SortedRun) bool {

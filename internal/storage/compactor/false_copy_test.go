@@ -28,7 +28,7 @@ func (f *fixture) newCachingCompactor() *Compactor {
 	return node
 }
 
-func TestT10RoundKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testing.T) {
+func TestT10CompactionKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testing.T) {
 	for name, damageObject := range map[string]func(*fixture, catalog.Object){
 		"intact": nil,
 		"missing": func(f *fixture, object catalog.Object) {
@@ -51,15 +51,17 @@ func TestT10RoundKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testing.T) 
 				resent := f.newRecord(push{largeTenant, 4, entryCount / 4, time.Second})
 				f.publishRecords(resent, record{largeTenant, block.AppendRecord(nil, []model.Run{{
 					Key:     model.AppendStreamKey(nil, model.Labels{{Name: model.ServiceNameLabel, Value: "large"}}),
-					Entries: []model.Entry{{Timestamp: time.Now().UnixNano(), Line: bytes.Repeat([]byte("x"), block.FinalOptions.MinServiceBytes)}},
+					Entries: []model.Entry{{Timestamp: time.Now().UnixNano(), Line: bytes.Repeat([]byte("x"), merge.FinishedRunBytes)}},
 				}})})
 				first := f.listObjects(largeTenant)[0]
+				f.publishRecords(resent)
+				// Only a compaction drops copies. It fails at a damaged object.
 				expectedCount := int64(0)
 				if damageObject != nil {
 					damageObject(f, first)
 					expectedCount = entryCount
 				}
-				f.publishRecords(resent)
+				_ = f.flusher.CompactAll(t.Context(), 0)
 				var actualCount int64
 				for _, object := range f.listObjects(largeTenant) {
 					if object.ID != first.ID {
@@ -67,7 +69,7 @@ func TestT10RoundKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testing.T) 
 					}
 				}
 				if actualCount != expectedCount {
-					t.Errorf("the second round stored %d entries, expected %d", actualCount, expectedCount)
+					t.Errorf("the resend has %d stored entries, expected %d", actualCount, expectedCount)
 				}
 			})
 		})

@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/verify"
+	"ringlog/internal/version"
 )
 
 var errInjected = errors.New("injected fault")
@@ -49,6 +50,8 @@ type fixture struct {
 	// entries holds, for each tenant, the timestamp of each entry by its description.
 	entries   map[string]map[string]int64
 	retention time.Duration
+	// isUpgradePending deactivates the features of the newest cluster version.
+	isUpgradePending bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -65,6 +68,7 @@ func (f *fixture) newCompactorWithConfig(config Config) *Compactor {
 	if config.Store == nil {
 		config.Store = catalog.NewStore(catalog.Config{
 			Bucket: f.bucket, PageLimits: catalog.PageLimits{RootObjects: 16, LeafObjects: 8, Children: 4},
+			IsFeatureActive: func(version.Feature) bool { return !f.isUpgradePending },
 		})
 	}
 	if config.ReadRetention == nil {
@@ -169,11 +173,11 @@ func (f *fixture) listObjects(tenant string) []catalog.Object {
 	return objects
 }
 
-// readEntries returns the number of stored copies of each entry in the objects of the tenant's manifest.
+// readEntries returns the number of stored copies of each entry in the objects of the tenant's manifest that are not spare.
 func (f *fixture) readEntries(tenant string) map[string]int {
 	f.t.Helper()
 	copyCounts := map[string]int{}
-	for _, object := range f.listObjects(tenant) {
+	for _, object := range catalog.OmitSpareObjects(f.listObjects(tenant)) {
 		read := merge.NewBucketReader(f.t.Context(), f.bucket, object.Key())
 		index, err := block.ReadIndex(object.Section, read)
 		requireNoError(f.t, err)

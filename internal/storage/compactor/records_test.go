@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 )
@@ -192,67 +191,6 @@ func TestRoundOfRecordsStoresEachEntryOnce(t *testing.T) {
 			owner.runRound(append(originals, originals[0]), 60, time.Now(), time.Now())
 			f.requireChecked()
 			f.requireEntries(1)
-		})
-	}
-}
-
-func TestRoundOmitsAResentRecordOnlyIfItsOriginalIsStored(t *testing.T) {
-	for name, test := range map[string]struct {
-		// The arrivals are relative to the first round.
-		originalArrival, resendArrival time.Duration
-		damage                         func(*fixture, catalog.Object)
-		expectedPartCount              float64
-	}{
-		"intact":         {resendArrival: time.Second, expectedPartCount: 1},
-		"earlier copy":   {resendArrival: -time.Second, expectedPartCount: 2},
-		"published late": {originalArrival: -time.Minute, expectedPartCount: 2},
-		"missing": {expectedPartCount: 2, damage: func(f *fixture, object catalog.Object) {
-			requireNoError(f.t, f.bucket.Delete(f.t.Context(), object.Key()))
-		}},
-		"corrupt": {expectedPartCount: 2, damage: func(f *fixture, object catalog.Object) {
-			f.corruptObject(object.Key(), object.Section.Offset+object.Section.Length/2)
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				owner := f.newRecordOwner(0)
-				start, originals := time.Now(), []record{f.newRecord(push{largeTenant, 5, 2, time.Second})}
-				owner.runRound(originals, 10, start, start.Add(test.originalArrival))
-				if test.damage != nil {
-					test.damage(f, f.listObjects(largeTenant)[0])
-				}
-				owner.runRound(originals, 10, start, start.Add(test.resendArrival))
-				partCount, objectCount := testutil.ToFloat64(owner.node.metrics.mergeParts), len(f.listObjects(largeTenant))
-				if partCount != test.expectedPartCount || objectCount != int(test.expectedPartCount) {
-					t.Errorf("%v parts wrote %d objects, expected %v of both", partCount, objectCount, test.expectedPartCount)
-				}
-			})
-		})
-	}
-}
-
-func TestResendIsKeptIfItsOriginalIsDamagedAfterAnEarlierResend(t *testing.T) {
-	for name, isDeleted := range map[string]bool{"corrupt object": false, "deleted object": true} {
-		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				owner := f.newRecordOwner(0)
-				start, originals := time.Now(), []record{f.newRecord(push{largeTenant, 5, 2, time.Second})}
-				for range 2 {
-					owner.runRound(originals, 10, start, start)
-				}
-				owner.requirePartCount(1)
-				// Only a second verification would read the summary.
-				object := f.listObjects(largeTenant)[0]
-				f.corruptObject(object.Key(), object.SummaryOffset+10)
-				if isDeleted {
-					requireNoError(t, f.bucket.Delete(t.Context(), object.Key()))
-				}
-				owner.runRound(originals, 10, start, start)
-				owner.requirePartCount(2)
-				if objects := f.listObjects(largeTenant); len(objects) != 2 {
-					t.Errorf("the manifest lists %d objects, expected the original and the resend", len(objects))
-				}
-			})
 		})
 	}
 }

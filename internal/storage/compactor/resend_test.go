@@ -69,6 +69,8 @@ func TestOneCompactionMergesALateResendAndKeepsItsArrival(t *testing.T) {
 	for _, test := range []struct{ isJoined, isForced bool }{{false, false}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
+				// A background pass keeps the resend in a spare object if it may.
+				f.isUpgradePending = !test.isForced
 				records := f.newImport()
 				f.importRecords(records, time.Minute)
 				if test.isJoined {
@@ -89,13 +91,14 @@ func TestOneCompactionMergesALateResendAndKeepsItsArrival(t *testing.T) {
 	}
 }
 
-func TestRoundDropsALateResendOfEntriesThatWerePublishedOnTime(t *testing.T) {
+func TestCompactionDropsALateResendOfEntriesThatWerePublishedOnTime(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		records := f.newImport()
 		f.importRecords(records, 0)
 		time.Sleep(4 * time.Hour)
 		requireNoError(t, f.flusher.Maintain(t.Context()))
 		f.importRecords(records, 0)
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		if objects := f.listObjects(largeTenant); len(objects) != 1 || !objects[0].IsJoined {
 			t.Errorf("the tenant has %d objects, expected only the joined one", len(objects))
 		}
@@ -104,6 +107,7 @@ func TestRoundDropsALateResendOfEntriesThatWerePublishedOnTime(t *testing.T) {
 
 func TestCompactionRewritesACheckedObjectOnceForManyLateResends(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.isUpgradePending = true
 		var resent []record
 		for range 10 {
 			resent = append(resent, f.newRecord(push{largeTenant, 1, 1, time.Nanosecond}))

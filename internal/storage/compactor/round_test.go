@@ -56,11 +56,11 @@ func (f *fixture) newCurrentRecords() []record {
 	return []record{f.newRecord(push{largeTenant, 20, 5, 5 * time.Second})}
 }
 
-// requireChecked checks that each entry is stored once, in a checked object.
+// requireChecked checks that each entry is stored once in a checked object, and otherwise only in spare ones.
 func (f *fixture) requireChecked() {
 	f.t.Helper()
 	f.requireEntries(1)
-	if !catalog.AreChecked(f.listObjects(largeTenant)) {
+	if !catalog.AreChecked(catalog.OmitSpareObjects(f.listObjects(largeTenant))) {
 		f.t.Fatal("the tenant has an unchecked object")
 	}
 }
@@ -88,7 +88,7 @@ func TestRoundsStoreLateAndResentEntriesOnce(t *testing.T) {
 
 		start := time.Now().Add(-time.Minute)
 		var readCount int64
-		for _, object := range f.listObjects(largeTenant) {
+		for _, object := range catalog.OmitSpareObjects(f.listObjects(largeTenant)) {
 			if object.Section.TimeRange.Overlaps(model.TimeRange{Min: start.UnixNano(), Max: start.Add(10 * time.Second).UnixNano()}) {
 				readCount += object.Section.EntryCount
 			}

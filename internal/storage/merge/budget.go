@@ -30,6 +30,8 @@ const (
 	// SealedRunBytes is the input size from which a merge is the last one that background compaction does. A very large
 	// tenant therefore keeps sorted runs that are short in time, and a query for one hour does not list a whole day.
 	SealedRunBytes = 4 << 30
+	// A checked or spare run of at least FinishedRunBytes of lines is finished: encoding it again would save only a few percent.
+	FinishedRunBytes = 2 << 20
 	// A query of all streams over a few seconds reads most of each sorted run that covers them. Publishing therefore cuts
 	// a large tenant into time slices of at most maxSliceBytes.
 	maxSliceBytes = 32 << 20

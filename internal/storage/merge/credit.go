@@ -90,7 +90,15 @@ func (m *Merger) NewRemovalCredit() catalog.CreditFunc {
 // ComputeMaxRemovalCredit is the catalog.Change.MeasureCredit of a commit that removes unreadable objects.
 func ComputeMaxRemovalCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (catalog.Credit, error) {
 	neighbors, err := listNeighbors(ctx, current, change.Remove)
-	return selectPossibleCopies(slices.Concat(neighbors, change.Remove)).getMaxCredit(change), err
+	record, cleared := current.GetRemovalRecord(), change.ListPublishedObjects()
+	credit := selectPossibleCopies(slices.Concat(neighbors, cleared, change.Remove)).getMaxCredit(change)
+	// The objects that are no longer spare may also have entries whose holders were removed earlier.
+	for _, object := range cleared {
+		if timeRange := object.Section.TimeRange; timeRange.Overlaps(record.PurgedRange) || record.Deletions.Overlaps(timeRange) {
+			credit.RawBytes += object.Section.RawBytes
+		}
+	}
+	return credit, err
 }
 
 func listObjectKeys(objects []catalog.Object) (keys []string) {
@@ -100,14 +108,16 @@ func listObjectKeys(objects []catalog.Object) (keys []string) {
 	return keys
 }
 
-// listNeighbors returns the other objects of manifest that may share an entry with objects, unless both are checked.
+// listNeighbors returns the other objects of manifest that may share an entry with objects, except the spare ones.
 func listNeighbors(ctx context.Context, manifest *catalog.Manifest, objects []catalog.Object) ([]catalog.Object, error) {
-	timeRange, isOwn := model.EmptyTimeRange, map[catalog.ObjectID]bool{}
+	isOwn := map[catalog.ObjectID]bool{}
 	for index := range objects {
-		timeRange, isOwn[objects[index].ID] = timeRange.Union(objects[index].Section.TimeRange), true
+		isOwn[objects[index].ID] = true
 	}
-	listed, err := manifest.ListObjects(ctx, timeRange)
-	return slices.DeleteFunc(listed, func(other catalog.Object) bool { return isOwn[other.ID] || !overlapsAnother(&other, objects) }), err
+	listed, err := manifest.ListObjects(ctx, catalog.GetTimeRange(objects))
+	return slices.DeleteFunc(listed, func(other catalog.Object) bool {
+		return other.IsSpare || isOwn[other.ID] || !overlapsAnother(&other, objects)
+	}), err
 }
 
 // overlapsAnother reports whether the descriptions allow object to share an entry with another one of others.
@@ -124,6 +134,7 @@ func overlapsAnother(object *catalog.Object, others []catalog.Object) bool {
 type possibleCopies struct{ checked, unchecked []catalog.Object }
 
 func selectPossibleCopies(objects []catalog.Object) (selected possibleCopies) {
+	objects = catalog.OmitSpareObjects(objects)
 	for index := range objects {
 		if object := &objects[index]; object.IsChecked {
 			selected.checked = append(selected.checked, *object)
@@ -162,7 +173,7 @@ func (c DistinctCounter) countObjectBytes(ctx context.Context, objects, counted 
 	return rawBytes, nil
 }
 
-// NewPublicationCredit returns the catalog.Change.MeasureCredit of one commit that only adds objects.
+// NewPublicationCredit returns the catalog.Change.MeasureCredit of one commit that only adds objects or clears IsSpare.
 func (m *Merger) NewPublicationCredit() catalog.CreditFunc {
 	return (&publicationCredit{Merger: m}).measureCredit
 }
@@ -173,6 +184,7 @@ type publicationCredit struct {
 	// selected holds the added objects with an entry that the deletions with deletionsDigest select. selectedBytes is the size of those
 	// entries, or an upper bound if scanError is set.
 	deletionsDigest  uint64
+	scannedCount     int
 	selected         []catalog.Object
 	selectedBytes    int64
 	scanError        error
@@ -182,16 +194,17 @@ type publicationCredit struct {
 
 // measureCredit always returns an upper bound, since an entry that a deletion selects may also be new.
 func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.Manifest, change catalog.Change) (catalog.Credit, error) {
-	if len(change.Add) == 0 {
+	added := change.ListPublishedObjects()
+	if len(added) == 0 {
 		return catalog.Credit{}, nil
 	}
-	tenant := change.Add[0].Section.Tenant
-	deletions, err := p.listAppliedDeletions(ctx, current, change.Add)
+	tenant := added[0].Section.Tenant
+	deletions, err := p.listAppliedDeletions(ctx, current, added)
 	if err != nil {
 		return catalog.Credit{}, err
 	}
 	var creditBytes int64
-	added := slices.DeleteFunc(slices.Clone(change.Add), func(object catalog.Object) bool { return !deletions.Overlaps(object.Section.TimeRange) })
+	added = slices.DeleteFunc(added, func(object catalog.Object) bool { return !deletions.Overlaps(object.Section.TimeRange) })
 	if len(added) > 0 {
 		creditBytes, err = p.countRemovedBytes(ctx, current, added, deletions)
 	}
@@ -262,9 +275,9 @@ func (p *publicationCredit) countRemovedBytes(ctx context.Context, current *cata
 		p.selectedBytes = catalog.SumRawBytes(added)
 		return 0, err
 	}
-	timeRange := getInputTimeRange([]Input{NewInput(added)})
-	if digest := deletions.ComputeDigest(timeRange); digest != p.deletionsDigest {
-		p.deletionsDigest = digest
+	// A later attempt has more objects if the commit has cleared IsSpare.
+	if digest := deletions.ComputeDigest(catalog.GetTimeRange(added)); digest != p.deletionsDigest || len(added) != p.scannedCount {
+		p.deletionsDigest, p.scannedCount = digest, len(added)
 		p.scanObjects(ctx, filtered, added)
 	}
 	if p.scanError != nil || len(p.selected) == 0 {

@@ -101,7 +101,7 @@ func (m *Merger) RemoveExcludedEntries(ctx context.Context, transaction *catalog
 		_, err = step.uploadObject(ctx, writer, catalog.Object{
 			// The new ID has no position in the old sorted run.
 			SortedRun: max(m.environment.Random(), 1), CreatedAt: m.environment.Now().Unix(), PlacementKey: object.PlacementKey,
-			IsSealed: object.IsSealed, IsChecked: object.IsChecked, IsJoined: object.IsJoined,
+			IsSealed: object.IsSealed, IsChecked: object.IsChecked, IsJoined: object.IsJoined, IsSpare: object.IsSpare,
 			HasEarlierCopies: object.HasEarlierCopies, IsPublishedOnTime: object.IsPublishedOnTime,
 		})
 		remaining = step.output.Objects

@@ -25,9 +25,7 @@ type localMerge struct {
 	slot      *sched.Slot
 	output    Output
 	memory    mergeMemory
-	// lastVerification is Merger.verificationSequence at the start of the merge.
-	lastVerification uint64
-	uploads          uploadBatch
+	uploads   uploadBatch
 }
 
 // writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
@@ -45,11 +43,8 @@ func (m *Merger) writeMerge(ctx context.Context, job Job, newObject func() catal
 		request.Class = memory.Compaction
 	}
 	maxBytes := min(m.budget.MergeBytes, m.config.Memory.GetMaxBytes(request.Class))
-	lastVerification := m.verificationSequence.Load()
 	err = m.config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) error {
-		local := localMerge{
-			Merger: m, Job: job, newObject: newObject, memory: newMergeMemory(reservation, request.Bytes, maxBytes), lastVerification: lastVerification,
-		}
+		local := localMerge{Merger: m, Job: job, newObject: newObject, memory: newMergeMemory(reservation, request.Bytes, maxBytes)}
 		if err := local.writeOutputs(ctx, request.Tenant, allocation); err != nil {
 			m.discardObjects(ctx, local.output.Objects)
 			return err
@@ -207,7 +202,7 @@ func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (
 	if err != nil {
 		return false, err
 	}
-	m.buffer, err = m.uploadObject(ctx, writer, catalog.Object{IsChecked: m.IsDense})
+	m.buffer, err = m.uploadObject(ctx, writer, catalog.Object{IsChecked: m.IsDense && !m.IsSpare, IsSpare: m.IsSpare})
 	return hasMore, err
 }
 

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -64,10 +63,6 @@ type Merger struct {
 	rejectionCounts sync.Map
 	// costlyScanLock is held by the one exclusionPass with isCostly that runs.
 	costlyScanLock *semaphore.Weighted
-	// verificationSequence numbers the verifications in the order of their starts. verifications holds, by object key, the
-	// sequence of a successful one.
-	verificationSequence atomic.Uint64
-	verifications        *otter.Cache[string, uint64]
 }
 
 // New returns a Merger.
@@ -81,7 +76,6 @@ func New(config Config) *Merger {
 		attempts:    peer.NewTable(func(int) peer.Condition { return peer.Healthy }),
 
 		costlyScanLock: environment.NewSemaphore(1),
-		verifications:  otter.Must(&otter.Options[string, uint64]{MaximumSize: maxCachedVerifications, Executor: func(run func()) { run() }}),
 	}
 }
 
@@ -97,6 +91,8 @@ type Job struct {
 	// IsDense and IsSealed become the fields of catalog.Object with these names. A dense output is probed, and has
 	// summaries.
 	IsDense, IsSealed bool
+	// IsSpare makes every output spare, without a probe. Each entry of Inputs must have a holder in the transaction's manifest.
+	IsSpare bool
 	// Class is sched.Round, sched.Publish or sched.Compaction. A round runs as parts on their placement nodes, and cuts
 	// its output into time windows. It needs IsDense.
 	Class sched.Class
@@ -106,7 +102,8 @@ type Job struct {
 	// A part keeps only the entries in keyRange, and concurrency parts should fit in memory together.
 	keyRange    block.KeyRange
 	concurrency int
-	// probed, windows, edges and sharedRanges are the fields of Part with these names.
+	// allowsSpare, probed, windows, edges and sharedRanges are the fields of Part with these names.
+	allowsSpare  bool
 	probed       []catalog.Object
 	windows      timeWindows
 	edges        streamEdges
@@ -120,12 +117,8 @@ type Output struct {
 	DuplicateCount int64            `cbor:"2,keyasint"`
 	// SharedHashes holds a hash of each entry that a part has written within its SharedRanges.
 	SharedHashes []byte `cbor:"20,keyasint,omitempty"`
-	// CopyHolders holds the probed objects that may have an entry which the merge has omitted.
-	CopyHolders []catalog.Object `cbor:"21,keyasint,omitempty"`
 	// MissingRecords holds the records that had left their replicas. Objects may lack any of their entries.
 	MissingRecords []Record `cbor:"22,keyasint,omitempty"`
-	// PartHolders holds the Objects and the CopyHolders of each part.
-	PartHolders [][]catalog.Object `cbor:"-"`
 	// RepeatingIDs names the objects of a round that are unchecked because they may repeat an entry of its checked ones.
 	RepeatingIDs []catalog.ObjectID `cbor:"-"`
 }
@@ -133,12 +126,11 @@ type Output struct {
 // Run uploads the output of job, and returns it ready for a commit. If the error wraps block.ErrMemoryLimit, the job has
 // more than block.MinMergeSources inputs, and the caller must repeat it with half of them.
 func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
-	if job.IsDense && !catalog.AreChecked(job.Replaced) {
-		timeRange := getInputTimeRange(job.Inputs).Intersect(job.TimeRange)
-		if job.Class == sched.Round {
-			job.windows = newTimeWindows(job.Inputs)
-			timeRange = timeRange.Intersect(job.windows.getProbedRange())
-		}
+	if job.Class == sched.Round {
+		job.windows, job.allowsSpare = newTimeWindows(job.Inputs), job.Transaction.AllowsSpareObjects()
+	}
+	if job.IsDense && !job.IsSpare && !catalog.AreChecked(job.Replaced) {
+		timeRange := getInputTimeRange(job.Inputs).Intersect(job.TimeRange).Intersect(job.windows.getProbedRange())
 		if job.probed, err = job.Transaction.ListCheckedObjects(ctx, timeRange, job.Replaced); err != nil {
 			return Output{}, err
 		}
@@ -162,13 +154,13 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 		if index > 0 && job.readsRecords() && object.ID.Writer != output.Objects[index-1].ID.Writer {
 			clear(runIDs) // Each part has its own writer, and these parts overlap.
 		}
-		key := outputKey{job.windows.getWindow(object.Section.TimeRange.Min), object.HasEarlierCopies}
+		key := outputKey{job.windows.getWindow(object.Section.TimeRange.Min), object.HasEarlierCopies, object.IsSpare}
 		if runIDs[key] == 0 || job.Operation != OperationMerge {
 			runIDs[key] = max(m.environment.Random(), 1)
 		}
 		object.SortedRun = runIDs[key]
 		object.CreatedAt = createdAt
-		object.IsSealed = job.IsSealed && !object.HasEarlierCopies
+		object.IsSealed = job.IsSealed && !object.HasEarlierCopies || object.IsSpare && object.Section.RawBytes >= FinishedRunBytes
 	}
 	return output, err
 }

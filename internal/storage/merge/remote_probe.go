@@ -18,8 +18,7 @@ import (
 
 // A few late or resent pushes touch most blocks of the last minutes, and reading those from the bucket costs twice as much
 // as a round's input. A round therefore sends the identities of its entries to the nodes that built the probed objects,
-// which name the few objects that may have copies. Only those are read from the bucket: a disk cache can show that an object
-// lacks an entry, but not that the bucket still has it.
+// which name the few objects that may have copies. Only those are read.
 
 const (
 	// candidateSearchBytes approximates the memory of FindCandidates, which reads only heads and identities.

@@ -38,8 +38,8 @@ type SortedRun struct {
 	Size      int64
 	TimeRange model.TimeRange
 	CreatedAt time.Time
-	// IsDense and HasEarlierCopies are those of each object.
-	IsDense, HasEarlierCopies bool
+	// IsDense, HasEarlierCopies and IsSpare are those of each object.
+	IsDense, HasEarlierCopies, IsSpare bool
 	// IsChecked is set if all objects are checked.
 	IsChecked bool
 	RawBytes  int64
@@ -52,10 +52,10 @@ func GroupSortedRuns(objects []catalog.Object) []SortedRun {
 	})
 	var runs []SortedRun
 	for index, object := range objects {
-		if index == 0 || object.SortedRun != objects[index-1].SortedRun {
+		if index == 0 || object.SortedRun != objects[index-1].SortedRun || object.IsSpare != objects[index-1].IsSpare {
 			runs = append(runs, SortedRun{
 				TimeRange: model.EmptyTimeRange, CreatedAt: time.Unix(object.CreatedAt, 0), IsDense: object.IsDense, IsChecked: true,
-				HasEarlierCopies: object.HasEarlierCopies,
+				HasEarlierCopies: object.HasEarlierCopies, IsSpare: object.IsSpare,
 			})
 		}
 		run := &runs[len(runs)-1]

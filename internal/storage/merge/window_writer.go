@@ -29,8 +29,8 @@ var errProbeLimit = errors.New("the entries overlap too many checked objects")
 
 // outputKey names a sorted run in the output of a merge.
 type outputKey struct {
-	window           model.TimeRange
-	hasEarlierCopies bool
+	window                    model.TimeRange
+	hasEarlierCopies, isSpare bool
 }
 
 // openOutput is the object of a sorted run that is being built.
@@ -45,6 +45,9 @@ type openOutput struct {
 // windowWriter divides merged entries among sorted runs by time window, and omits those that a checked object has (T7).
 // An entry that precedes its checked copy in entry order must replace that one in results, so it goes to an unchecked
 // run instead (T11). So does a probe.LateRetry.
+//
+// An omission needs a verification of the object with the other copy, so a round omits nothing, and writes a spare run instead. Until
+// catalog.SpareFeature is active, it writes those entries like earlier copies, which compaction merges with their holders.
 type windowWriter struct {
 	*localMerge
 	outputs         []openOutput
@@ -138,10 +141,10 @@ func (w *windowWriter) findProbe(window model.TimeRange) *windowProbe {
 }
 
 func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe.Finder {
-	findInBucket := probe.NewVerifyingFinder(w.newFetchFunc(ctx, w.slot, false), func(key string) error { return w.verifyProbedObject(ctx, key) })
 	if w.windows == nil {
-		return findInBucket
+		return probe.NewVerifyingFinder(w.newFetchFunc(ctx, w.slot, false), func(key string) error { return w.verifyProbedObject(ctx, key) })
 	}
+	find := probe.NewFinder(w.newFetchFunc(ctx, w.slot, true))
 	var entryCount int64
 	return func(objects []catalog.Object, runs []model.Run, visit probe.VisitFunc) error {
 		for index := range objects {
@@ -154,7 +157,7 @@ func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe
 		if err != nil || len(remaining) == 0 {
 			return err
 		}
-		return findInBucket(remaining, runs, visit)
+		return find(remaining, runs, visit)
 	}
 }
 
@@ -165,13 +168,10 @@ func (w *windowWriter) verifyProbedObject(ctx context.Context, key string) error
 		return nil
 	}
 	object := &w.probed[slices.IndexFunc(w.probed, func(object catalog.Object) bool { return object.Key() == key })]
-	if err := w.slot.RunBlocking(ctx, func() error { return w.ensureVerified(ctx, object, w.lastVerification) }); err != nil {
+	if err := w.slot.RunBlocking(ctx, func() error { return w.verifyObject(ctx, object) }); err != nil {
 		return err
 	}
 	w.verifiedKeys[key] = true
-	if w.readsRecords() {
-		w.output.CopyHolders = append(w.output.CopyHolders, *object)
-	}
 	return nil
 }
 
@@ -198,7 +198,7 @@ func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *wi
 
 // addRun writes run, which lies in window, now or after its probe.
 func (w *windowWriter) addRun(ctx context.Context, window model.TimeRange, run model.Run) error {
-	if key := (outputKey{window: window}); !w.isDense(key) {
+	if key := (outputKey{window: window, isSpare: w.IsSpare}); key.isSpare || !w.isDense(key) {
 		return w.writeRun(ctx, key, run)
 	}
 	probed := w.findProbe(window)
@@ -208,22 +208,28 @@ func (w *windowWriter) addRun(ctx context.Context, window model.TimeRange, run m
 	return probed.Add(run)
 }
 
-// writeProbedRun writes run without its copies. It reorders run.Entries.
+// writeProbedRun divides run by results. It reorders run.Entries.
 func (w *windowWriter) writeProbedRun(ctx context.Context, window model.TimeRange, run model.Run, results []probe.Result) error {
 	absent := model.Run{Key: run.Key, Entries: run.Entries[:0]}
-	earlier := model.Run{Key: run.Key}
+	earlier, spare := model.Run{Key: run.Key}, model.Run{Key: run.Key}
 	for index, result := range results {
-		switch result {
-		case probe.Absent:
+		switch {
+		case result == probe.Absent:
 			absent.Entries = append(absent.Entries, run.Entries[index])
-		case probe.EarlierCopy, probe.LateRetry:
-			earlier.Entries = append(earlier.Entries, run.Entries[index])
-		case probe.Copy:
+		case result == probe.Copy && w.windows == nil:
 			w.output.DuplicateCount++
+		case result == probe.EarlierCopy || !w.allowsSpare:
+			earlier.Entries = append(earlier.Entries, run.Entries[index])
+		default:
+			spare.Entries = append(spare.Entries, run.Entries[index])
+		}
+		if result == probe.Copy {
 			w.digestCredits.Store(digestPartCount)
 		}
 	}
-	return errors.Join(w.writeRun(ctx, outputKey{window: window}, absent), w.writeRun(ctx, outputKey{window, true}, earlier))
+	return errors.Join(w.writeRun(ctx, outputKey{window: window}, absent),
+		w.writeRun(ctx, outputKey{window: window, hasEarlierCopies: true}, earlier),
+		w.writeRun(ctx, outputKey{window: window, isSpare: true}, spare))
 }
 
 func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Run) error {
@@ -238,10 +244,12 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 		})
 		w.outputs[index].writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
 	}
-	if w.hasDigestTables {
+	if w.hasDigestTables && !key.isSpare {
 		w.outputs[index].digestTable = probe.AppendDigestRows(w.outputs[index].digestTable, run.Entries)
 	}
-	w.output.SharedHashes = appendSharedHashes(w.output.SharedHashes, run, w.sharedRanges)
+	if !key.isSpare && !key.hasEarlierCopies {
+		w.output.SharedHashes = appendSharedHashes(w.output.SharedHashes, run, w.sharedRanges)
+	}
 	output := &w.outputs[index]
 	for entryIndex := range run.Entries {
 		output.firstArrival = min(output.firstArrival, run.Entries[entryIndex].GetLastArrival())
@@ -291,7 +299,8 @@ func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
 	probed := w.findProbe(output.window)
 	_, err := w.uploadObject(ctx, output.writer, catalog.Object{
 		HasEarlierCopies:  output.hasEarlierCopies,
-		IsChecked:         probed != nil && !probed.hasFailed && !output.hasEarlierCopies,
+		IsChecked:         probed != nil && !probed.hasFailed && !output.hasEarlierCopies && !output.isSpare,
+		IsSpare:           output.isSpare,
 		IsPublishedOnTime: output.firstArrival >= w.environment.Now().Add(-probe.MaxCopyDelay).UnixMicro(),
 	})
 	if err != nil {

@@ -36,8 +36,12 @@ type Part struct {
 	Edges     streamEdges `cbor:"10,keyasint,omitzero"`
 	// SharedRanges holds the timestamps that other parts with the same keys may have.
 	SharedRanges []model.TimeRange `cbor:"20,keyasint,omitempty"`
-	// Verified, if not nil, replaces all other fields. The part then only checks the checksums of that object.
+	// Verified, if not nil, replaces all other fields. The part then only checks the checksums of that object. Only the owners of
+	// cluster version 2 send it.
 	Verified *catalog.Object `cbor:"21,keyasint,omitempty"`
+	// IsSpare is Job.IsSpare. AllowsSpare lets a round write the copies that it finds to spare objects.
+	IsSpare     bool `cbor:"22,keyasint,omitempty" since:"3"`
+	AllowsSpare bool `cbor:"23,keyasint,omitempty" since:"3"`
 }
 
 // newParts returns a part of job for each cell.
@@ -47,6 +51,7 @@ func newParts(job Job, cells []mergeCell) (parts []Part) {
 		parts = append(parts, Part{
 			Inputs: selectInputs(job.Inputs, cell.keyRange, timeRange), Probed: selectObjects(job.probed, cell.keyRange, timeRange),
 			KeyRange: cell.keyRange, TimeRange: timeRange, IsDense: job.IsDense, Class: job.Class, Windows: job.windows,
+			IsSpare: job.IsSpare, AllowsSpare: job.allowsSpare,
 		})
 	}
 	return parts
@@ -61,7 +66,7 @@ func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	job := Job{
 		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class, Operation: part.Operation,
 		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows, edges: part.Edges,
-		sharedRanges: part.SharedRanges,
+		sharedRanges: part.SharedRanges, IsSpare: part.IsSpare, allowsSpare: part.AllowsSpare,
 	}
 	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
@@ -159,7 +164,6 @@ func (m *Merger) runParts(ctx context.Context, transaction *catalog.Transaction,
 		total.Objects = append(total.Objects, output.Objects...)
 		total.DuplicateCount += output.DuplicateCount
 		total.MissingRecords = append(total.MissingRecords, output.MissingRecords...)
-		total.PartHolders = append(total.PartHolders, slices.Concat(output.Objects, output.CopyHolders))
 	}
 	if err != nil {
 		m.discardObjects(ctx, total.Objects)

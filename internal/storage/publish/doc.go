@@ -23,7 +23,7 @@
 // which offers it takes or refuses under overload.
 //
 //  1. It cuts hot records, which share a few services, into parts by time, and the others into up to four key ranges
-//     first. It omits a resend of a record from the last 5 minutes by its SHA-256, with the verification of step 4. A
+//     first. It finds a resend of a record from the last 5 minutes by its SHA-256, and makes its parts spare. A
 //     worker reads records from the nearest replica, and returns hashes of the entries that another part could have; a
 //     part that repeats one is unchecked. Sections are cut into parts of 32 to 64 MiB of lines, by stream key and,
 //     within a large stream, by time.
@@ -32,10 +32,8 @@
 //  3. The worker cuts its entries at 16 s, 2 minutes, 16 minutes and 3 hours before the round's median time, and at 1
 //     minute and 3 hours after it. Each of these windows is a sorted run. Those beyond 3 hours are unchecked, in the
 //     fast encoding.
-//  4. It probes the checked objects for copies, and omits those entries. The nodes that built the objects only exclude
-//     those without a candidate. The others are read from the bucket, and an entry is omitted only after every checksum
-//     of the object with its copy has been verified there, after the entry's arrival. A window whose probe fails is
-//     unchecked.
+//  4. It probes the checked objects for copies, and writes those entries to spare objects. The nodes that built the
+//     objects exclude those without a candidate, and the worker reads the others. A window whose probe fails is unchecked.
 //  5. The owner commits all parts and their sources' IDs at once. It probes again the objects that the commit leaves
 //     unchecked, marks them as checked, and rewrites only those with a copy.
 package publish

@@ -52,7 +52,7 @@ func (p *Publisher) commitRecordOffers(ctx context.Context, offers []*queuedOffe
 	records := listOfferedRecords(offers)
 	err := catalog.RetryConflicts(func() (err error) {
 		defer recovery.RecoverTo(&err)
-		return pass.commitRecords(ctx, offers[0].Tenant, records, true)
+		return pass.commitRecords(ctx, offers[0].Tenant, records)
 	})
 	isMissing := func(record merge.OfferedRecord) bool { return pass.failed[record.Partition].Contains(record.GetID()) }
 	results := make([]OfferResult, len(offers))
@@ -80,9 +80,9 @@ func listOfferedRecords(offers []*queuedOffer) (records []merge.OfferedRecord) {
 	return records
 }
 
-// commitRecords commits those of records that the tenant's root does not list. With omitsResends, it uses p.resends.
+// commitRecords commits those of records that the tenant's root does not list.
 // It adds those that a part could not read to p.failed. Their entries in other parts are ordinary copies.
-func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.OfferedRecord, omitsResends bool) error {
+func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.OfferedRecord) error {
 	transaction, err := p.store.Begin(ctx, tenant)
 	if err != nil {
 		return err
@@ -93,36 +93,28 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 	if len(records) == 0 {
 		return nil
 	}
-	var resends resendSet
-	if omitsResends {
-		if resends, records, err = p.separateResends(ctx, transaction, tenant, records); err != nil {
-			return err
-		}
-	}
-	inputs := p.budget.DivideRecords(tenant, records)
-	var output merge.Output
-	var omitted, unverified []merge.OfferedRecord
+	resends, others := p.resends.separateResends(transaction, tenant, records)
+	var outputs [2]merge.Output
 	err = p.environment.RunUntilError(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
-		if index == 0 {
-			omitted, unverified = p.verifyResends(ctx, resends)
-		} else if len(inputs) > 0 {
-			output, err = p.config.Merger.Run(ctx, newRoundJob(transaction, inputs))
+		job := newRoundJob(transaction, p.budget.DivideRecords(tenant, [...][]merge.OfferedRecord{others, resends}[index]))
+		if job.IsSpare = index == 1; len(job.Inputs) > 0 {
+			outputs[index], err = p.config.Merger.Run(ctx, job)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for _, record := range output.MissingRecords {
+	output := outputs[0]
+	output.Objects = append(output.Objects, outputs[1].Objects...)
+	output.DuplicateCount += outputs[1].DuplicateCount
+	for _, record := range slices.Concat(output.MissingRecords, outputs[1].MissingRecords) {
 		p.failed.AddID(record.Partition, record.GetID())
 	}
 	records = slices.DeleteFunc(records, func(record merge.OfferedRecord) bool { return p.failed[record.Partition].Contains(record.GetID()) })
 	sources := catalog.Level0Set{}
-	for _, record := range slices.Concat(records, omitted) {
+	for _, record := range records {
 		sources.AddID(record.Partition, record.GetID())
-	}
-	for _, record := range omitted {
-		output.DuplicateCount += int64(record.EntryCount)
 	}
 	change := catalog.Change{Add: output.Objects, Sources: sources.ListSources(), HasOnlyNewSources: true}
 	change.MeasureCredit = p.config.Merger.NewPublicationCredit()
@@ -131,13 +123,10 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
 		return err
 	}
-	p.resends.addRound(tenant, records, listRecordHolders(records, inputs, output), p.environment.Now(), p.budget.MergeBytes/mergeBytesPerRememberedRecord)
+	p.resends.addRound(tenant, records, transaction.GetLossMark(), p.environment.Now(), p.budget.MergeBytes/mergeBytesPerRememberedRecord)
 	p.recheckRound(ctx, transaction, slices.DeleteFunc(output.Objects, func(object catalog.Object) bool {
 		return !slices.Contains(output.RepeatingIDs, object.ID)
 	}))
-	if len(unverified) > 0 {
-		return p.commitRecords(ctx, tenant, unverified, false)
-	}
 	return nil
 }
 

@@ -164,6 +164,9 @@ func (o *DamagedObject) inspectListedObject(ctx context.Context, tenant string) 
 		o.Damage = o.verifyContent(ctx, o.key, &listed)
 		o.Content = fmt.Sprintf("%d lines of tenant %q from %s to %s", listed.Section.EntryCount, tenant,
 			formatTimestamp(listed.Section.TimeRange.Min), formatTimestamp(listed.Section.TimeRange.Max))
+		if listed.IsSpare {
+			o.Content = "no line, since it has only spare copies"
+		}
 		o.removeReference = func(ctx context.Context) error { return o.removeFromManifest(ctx, listed) }
 		return nil
 	}
@@ -180,7 +183,7 @@ func (o *DamagedObject) removeFromManifest(ctx context.Context, listed catalog.O
 		return err
 	}
 	// Garbage collection deletes the replaced pages of the manifest.
-	change := catalog.Change{Remove: []catalog.Object{listed}, MeasureCredit: merge.ComputeMaxRemovalCredit, IsDataLoss: true}
+	change := catalog.Change{Remove: []catalog.Object{listed}, MeasureCredit: merge.ComputeMaxRemovalCredit, IsDataLoss: !listed.IsSpare}
 	if _, err = transaction.Commit(ctx, change); errors.Is(err, catalog.ErrSuperseded) {
 		return o.newNotLiveError()
 	}

@@ -18,11 +18,11 @@ import (
 // verifyRange decodes and counts the entries in timeRange, and finds each damaged section.
 //
 // A day may have thousands of checked runs, which no merge could hold. Each of their objects is therefore decoded by
-// itself, and compared with those before it. That also verifies I13.
-func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, objects []catalog.Object, level0Inputs []merge.Input) *rangeResult {
+// itself, and compared with those before it. That also verifies I13. A spare object is compared with all others (I14).
+func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, objects []catalog.Object, snapshot *tenantSnapshot) *rangeResult {
 	result := &rangeResult{}
 	slices.SortFunc(objects, func(a, b catalog.Object) int { return cmp.Compare(a.Section.TimeRange.Min, b.Section.TimeRange.Min) })
-	var unchecked, counted []catalog.Object
+	var unchecked, counted, spare []catalog.Object
 	// overlapping holds indexes of objects.
 	var overlapping []int
 	identities := v.newIdentityIndex(objects)
@@ -36,6 +36,10 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 		}
 		if err != nil {
 			result.problems = append(result.problems, err)
+			continue
+		}
+		if object.IsSpare {
+			spare = append(spare, object)
 			continue
 		}
 		if !object.IsChecked && !object.IsJoined {
@@ -64,7 +68,23 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 				object.Key(), copyCount, catalog.ManifestKey(object.Section.Tenant)))
 		}
 	}
-	v.verifyUnchecked(ctx, result, append(merge.NewInputs(merge.GroupSortedRuns(unchecked)), level0Inputs...), timeRange, counted)
+	v.verifyUnchecked(ctx, result, append(merge.NewInputs(merge.GroupSortedRuns(unchecked)), snapshot.level0Inputs...), timeRange, counted)
+	// The probe of a damaged holder would report it a second time.
+	holders, checksHolders := slices.Concat(counted, unchecked), len(result.problems) == 0
+	for _, object := range spare {
+		inputs := []merge.Input{merge.NewInput([]catalog.Object{object})}
+		counts, err := v.countEntries(ctx, inputs, merge.CountOptions{TimeRange: timeRange})
+		result.counts.StoredEntries += counts.StoredEntries
+		if err == nil && checksHolders {
+			counts, err = v.countEntries(ctx, inputs, merge.CountOptions{TimeRange: timeRange.Intersect(snapshot.unremovedRange), Counted: holders})
+		}
+		if err != nil {
+			result.problems = append(result.problems, err)
+		} else if checksHolders && counts.DistinctEntries > 0 {
+			result.problems = append(result.problems, fmt.Errorf("spare object %s has %d entries that counts omit; run 'ringlog admin rebuild %s'",
+				object.Key(), counts.DistinctEntries, catalog.ManifestKey(object.Section.Tenant)))
+		}
+	}
 	return result
 }
 

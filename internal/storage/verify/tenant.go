@@ -22,6 +22,8 @@ type tenantSnapshot struct {
 	level0Inputs []merge.Input
 	// incompleteness is not nil if the manifest may lack deferred sections.
 	incompleteness error
+	// unremovedRange holds the timestamps after all entries that have left the manifest.
+	unremovedRange model.TimeRange
 }
 
 // maxRangeAttempts bounds how often a time range is decoded because its objects were replaced.
@@ -100,6 +102,8 @@ func (v *verifier) readSnapshot(ctx context.Context, tenant string) (snapshot te
 			v.acquireLargeSlot()
 		}
 		snapshot = tenantSnapshot{incompleteness: manifest.CheckCompleteness(), objectsByDay: map[int64][]catalog.Object{}}
+		record := manifest.GetRemovalRecord()
+		snapshot.unremovedRange = model.TimeRange{Min: min(record.PurgedRange.Union(record.Deletions.GetTimeRange()).Max, math.MaxInt64-1) + 1, Max: math.MaxInt64}
 		for _, stored := range v.level0.getSections(tenant) {
 			if !ledgers[stored.partition].Contains(stored.id) && !manifest.GetSourceIDs(stored.partition).Contains(stored.id) {
 				snapshot.level0Inputs = append(snapshot.level0Inputs, merge.Input{stored.Section})
@@ -157,9 +161,9 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 	}
 	for start, attempt := int64(math.MinInt64), 1; ; {
 		timeRange, objects := snapshot.getNextRange(start)
-		result := v.verifyRange(firstContext, timeRange, objects, snapshot.level0Inputs)
+		result := v.verifyRange(firstContext, timeRange, objects, &snapshot)
 		if errors.Is(errors.Join(result.problems...), block.ErrCorrupt) {
-			result = v.verifyRange(bucket.WithRepeatedReads(ctx), timeRange, objects, snapshot.level0Inputs)
+			result = v.verifyRange(bucket.WithRepeatedReads(ctx), timeRange, objects, &snapshot)
 		}
 		if result.hasMissingObject() {
 			previousKeys := snapshot.listKeys()
