@@ -60,6 +60,8 @@ func (f *runFlags) addScenarioFlags() {
 	set.Float64Var(&f.scale, "scale", 1, "`factor` for --rate, --streams and --node-cores, to fit a run on a smaller machine")
 	set.DurationVar(&scenario.Grace, "grace", 0, "time after the start of each fault in which the targets do not apply")
 	set.BoolVar(&scenario.ExpectsOverload, "expect-overload", false, "let the servers refuse the bursting tenants, and check the goodput")
+	set.BoolVar(&scenario.ForbidsUnavailable, "forbid-503", false, "fail for a 503 through a node without a fault, even if a retry succeeds")
+	set.BoolVar(&scenario.RelaxesSearches, "relax-searches", false, "require only a p95 of 2 s of the incident searches")
 	set.BoolVar(&scenario.ExpectsLostQuorum, "expect-lost-quorum", false, "after a 503 that names two stopped replicas, ask for a partial answer")
 }
 
@@ -96,6 +98,7 @@ func (f *runFlags) addLoadFlags() {
 	set.Float64Var(&searches.IncidentsPerSecond, "incident-rate", 0, "incident searches of each kind per second (default 1 in an open loop of varied lines)")
 	set.Float64Var(&searches.OthersPerSecond, "other-rate", 0, "searches per second by the other tenants (default 2 in an open loop)")
 	set.DurationVar(&load.Preload, "preload", 0, "first push this much backdated traffic, with its burst; lifts the baselines")
+	set.DurationVar(&load.Backlog, "backlog", 0, "from --noise-start on, also push this much backdated traffic as fast as it is accepted")
 	set.IntSliceVar(&f.config.FaultyNodes, "faulty-nodes", nil, "`indexes` in --urls of the nodes that you will stop or disconnect")
 	set.Float64Var(&noise.BurstMultiple, "burst", 0, "`multiple` of their ordinary rate that the bursting tenants send")
 	set.IntVar(&noise.BurstTenantCount, "burst-tenants", 1, "number of bursting tenants, the largest first")
@@ -107,7 +110,7 @@ func (f *runFlags) addLoadFlags() {
 	set.DurationVar(&noise.Start, "noise-start", 20*time.Second, "start of the burst and the heavy queries")
 	set.DurationVar(&noise.Duration, "noise-duration", 0, "length of the burst and the heavy queries (default until the end)")
 	set.StringArrayVar(&f.externalFaults, "external-fault", nil, "a `fault` as in --fault that you will inject into a node of --urls, so that --grace applies; may be repeated")
-	set.StringArrayVar(&f.faults, "fault", nil, "`ACTION:NODE@START[+DURATION]` kills, pauses or slows a local node, as in kill:1@30s or cpu=10%:2@1m+20s; may be repeated")
+	set.StringArrayVar(&f.faults, "fault", nil, "`ACTION:NODE@START[+DURATION]` kills, stops, adds, pauses or slows a local node, as in kill:1@30s or cpu=10%:2@1m+20s; may be repeated")
 }
 
 func (f *runFlags) addTargetFlags() {

@@ -14,6 +14,7 @@ import (
 
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/require"
 )
 
 const nodeCount = 3
@@ -71,6 +72,18 @@ func TestRunsAgainstCluster(t *testing.T) {
 		expectOutput(t, output, "acknowledged 5,950 lines", "after compaction counts of 4 tenants checked, 5,950 lines compared",
 			"incident common burst", "incident rare burst", "incident absent burst", "incident trace burst", "incident filter burst",
 			"incident histogram burst", "freshness neighbor", "heavy query heavy", "copies per entry", "checker 0 violations")
+	})
+
+	t.Run("restart, join and backlog", func(t *testing.T) {
+		t.Parallel()
+		basePort := require.Value(clustertest.FindFreeBasePort(nodeCount + 1))
+		output, err := runBench(t, slices.Concat(incidentWorkload, []string{"--binary", binary, "--data-dir", t.TempDir(),
+			"--base-port", strconv.Itoa(basePort), "--nodes", "4", "--rate", "1000", "--duration", "2s", "--noise-start", "1s",
+			"--backlog", "3s", "--fault", "stop:1@500ms+1ms", "--fault", "join:3@1s", "--skip-compaction", "--verify-each-stage=false"})...)
+		if err != nil {
+			t.Error(err)
+		}
+		expectOutput(t, output, "backlog push quiet 60 0", "node-3", "acknowledged 5,000 lines", "5,000 lines compared", "checker 0 violations")
 	})
 
 	t.Run("wide suite", func(t *testing.T) {

@@ -38,8 +38,15 @@ var scenarios = map[string]string{
 	"two-replicas":        "nodes=12 rate=10000 duration=3m fault=kill:rank0@30s+2m fault=kill:rank1@30s+2m expect-lost-quorum=true",
 	"zone-and-node": "nodes=12 rate=10000 duration=3m grace=30s fault=kill:1@20s fault=kill:4@20s fault=kill:7@20s fault=kill:10@20s " +
 		"fault=kill:2@80s",
-	"kill":  "nodes=6 rate=30000 duration=3m fault=kill:rank0@80s",
-	"pause": "nodes=6 rate=30000 duration=2m fault=pause:rank0@80s+20s",
+	"rolling-restart": "nodes=6 rate=30000 duration=4m relax-searches=true fault=stop:0@60s+1ms fault=stop:1@80s+1ms " +
+		"fault=stop:2@100s+1ms fault=stop:3@120s+1ms fault=stop:4@140s+1ms fault=stop:5@160s+1ms",
+	"scale-out": "nodes=9 rate=40000 duration=4m noise-start=30s expect-overload=true " +
+		"fault=join:4@90s fault=join:5@90s fault=join:6@90s fault=join:7@90s fault=join:8@90s",
+	"scale-in":      "nodes=6 rate=10000 duration=3m forbid-503=true fault=stop:3@60s fault=stop:4@60s fault=stop:5@60s",
+	"cold-restart":  "nodes=6 rate=20000 duration=4m fault=pause:bucket@30s+50s fault=cold:rank0@80s+1ms",
+	"agents-return": "nodes=6 rate=30000 duration=4m burst=0 noise-start=60s backlog=5m",
+	"kill":          "nodes=6 rate=30000 duration=3m fault=kill:rank0@80s",
+	"pause":         "nodes=6 rate=30000 duration=2m fault=pause:rank0@80s+20s",
 }
 
 func listScenarioNames() string { return strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ") }

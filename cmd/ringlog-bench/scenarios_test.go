@@ -20,7 +20,7 @@ func parseConfig(arguments ...string) (bench.Config, error) {
 func TestEveryScenarioHasTheBurstAndTheIncidentMix(t *testing.T) {
 	for name := range scenarios {
 		config, err := parseConfig("--scenario", name)
-		if err != nil || config.Noise.BurstMultiple != 10 || config.Searches.IncidentsPerSecond != 1 {
+		if err != nil || config.Noise.BurstMultiple != 10 && config.Load.Backlog == 0 || config.Searches.IncidentsPerSecond != 1 {
 			t.Errorf("scenario %s has the configuration %+v and the error %v", name, config, err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"ringlog/internal/bench/workload"
+	"ringlog/internal/model"
 )
 
 // The systems under test.
@@ -78,6 +79,9 @@ type LoadConfig struct {
 	Duration       time.Duration `json:"duration"`
 	// Preload is the length of the backdated traffic, with its burst, that precedes an open loop.
 	Preload time.Duration `json:"preload"`
+	// Backlog is the length of the backdated ordinary traffic that all agents send from Noise.Start on, beside their live
+	// lines, as after an outage of their network.
+	Backlog time.Duration `json:"backlog,omitempty"`
 	// SpansMonth spreads LineCount lines over the past 30 days, and selects the suite of long ranges.
 	SpansMonth bool `json:"spans_month,omitempty"`
 	// Concurrency is the number of clients in a closed loop.
@@ -167,7 +171,7 @@ func (c *Config) checksTargets() bool { return c.ChecksTargets && c.isOpenLoop()
 
 // expectsRefusals reports whether operations of kind by the tenants of group exceed what the servers must accept.
 func (c *Config) expectsRefusals(kind, group string) bool {
-	return (kind == operationPush || kind == operationResend) && group == groupBurst && c.Noise.BurstMultiple > maxBurstMultiple
+	return kind == operationBacklog || (kind == operationPush || kind == operationResend) && group == groupBurst && c.Noise.BurstMultiple > maxBurstMultiple
 }
 
 func (c *Config) isFaulty(nodeIndex int) bool {
@@ -211,8 +215,8 @@ func (c *Config) validate() error {
 		return errors.New("the month workload needs a local Ringlog cluster, and takes no duration, rate, fault or compaction flag")
 	case target.ParsesMessages && (target.System != SystemVictoriaLogs || c.Workload.Content != workload.ContentWide):
 		return errors.New("parsing messages needs VictoriaLogs and wide lines")
-	case (c.hasBurst() || load.Preload > 0) && !c.isOpenLoop():
-		return errors.New("a burst or a preload needs an open loop: set a rate")
+	case (c.hasBurst() || load.Preload > 0 || load.Backlog > 0) && !c.isOpenLoop():
+		return errors.New("a burst, a preload or a backlog needs an open loop: set a rate")
 	case c.hasBurst() && (noise.BurstTenantCount < 1 || noise.BurstTenantCount > c.Workload.TenantCount):
 		return fmt.Errorf("burst tenant count %d must be from 1 to %d", noise.BurstTenantCount, c.Workload.TenantCount)
 	case noise.BurstTenant < 0 || noise.BurstTenant >= c.Workload.TenantCount || noise.BurstTenant > 0 && noise.BurstTenantCount > 1:
@@ -231,6 +235,9 @@ func (c *Config) validate() error {
 		return errors.New("searches during the load need Ringlog: VictoriaLogs acknowledges lines before they are searchable")
 	}
 	for _, fault := range c.Faults {
+		if fault.Action == actionJoin && (fault.IsRank || fault.NodeIndex < max(target.NodeCount-len(c.listJoins()), model.ReplicaCount)) {
+			return fmt.Errorf("node %d cannot join: only the last nodes can, after the first %d", fault.NodeIndex, model.ReplicaCount)
+		}
 		if fault.IsExternal && (fault.IsRank || fault.NodeIndex >= len(target.URLs)) {
 			return fmt.Errorf("an external fault of node %d needs the index of one of the %d URLs", fault.NodeIndex, len(target.URLs))
 		}

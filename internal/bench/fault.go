@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -17,8 +19,14 @@ import (
 
 // The actions of a Fault.
 const (
-	actionKill     = "kill"
-	actionPause    = "pause"
+	actionKill  = "kill"
+	actionPause = "pause"
+	// actionColdKill is actionKill, and deletes the node's disk cache.
+	actionColdKill = "cold"
+	// actionStop sends SIGTERM. Clients that follow /ready must not notice.
+	actionStop = "stop"
+	// actionJoin is the first start of one of the last nodes.
+	actionJoin     = "join"
 	actionThrottle = "cpu"
 	actionSlowDisk = "disk"
 	actionSlowLink = "link"
@@ -40,15 +48,22 @@ type Fault struct {
 	IsExternal bool `json:"is_external,omitempty"`
 	// Start is the time since the start of the load.
 	Start time.Duration `json:"start"`
-	// Duration is the time until the fault is undone, at the latest when the load ends. If it is 0, a killed node stays
-	// dead, and any other fault ends with the load.
+	// Duration is the time until the fault is undone, at the latest when the load ends. If it is 0, a killed or stopped node stays
+	// down, and any other fault ends with the load.
 	Duration time.Duration `json:"duration"`
 }
 
-// stopsNode reports whether the node answers nothing during f.
-func (f Fault) stopsNode() bool { return f.Action == actionKill || f.Action == actionPause }
+// stopsNode reports whether the node answers nothing during f, without a warning to its clients.
+func (f Fault) stopsNode() bool {
+	return f.Action == actionKill || f.Action == actionColdKill || f.Action == actionPause
+}
 
-var faultPattern = regexp.MustCompile(`^(?:(kill|pause|slow)|(cpu)=([1-9]\d?)%|(disk|link)=([1-9]\d{0,3})ms):(?:(\d+)|rank([0-2])|bucket)@([^+]+)(?:\+(.+))?$`)
+// listJoins returns the faults that add a node.
+func (c *Config) listJoins() []Fault {
+	return slices.DeleteFunc(slices.Clone(c.Faults), func(fault Fault) bool { return fault.Action != actionJoin })
+}
+
+var faultPattern = regexp.MustCompile(`^(?:(kill|cold|stop|join|pause|slow)|(cpu)=([1-9]\d?)%|(disk|link)=([1-9]\d{0,3})ms):(?:(\d+)|rank([0-2])|bucket)@([^+]+)(?:\+(.+))?$`)
 
 // ParseFault parses ACTION:NODE@START[+DURATION], such as kill:1@30s, pause:rank0@1m+20s or cpu=10%:2@1m.
 func ParseFault(text string) (Fault, error) {
@@ -68,7 +83,7 @@ func ParseFault(text string) (Fault, error) {
 		}
 	}
 	return Fault{}, fmt.Errorf("invalid fault %q: expected ACTION:NODE@START[+DURATION], such as kill:1@30s+10s, "+
-		"where ACTION is kill, pause, cpu=10%%, disk=200ms or link=200ms, and NODE is an index or rank0 to rank2; "+
+		"where ACTION is kill, cold, stop, join, pause, cpu=10%%, disk=200ms or link=200ms, and NODE is an index or rank0 to rank2; "+
 		"or pause:bucket or slow:bucket", text)
 }
 
@@ -117,8 +132,11 @@ func (r *run) injectFault(ctx context.Context, fault Fault) error {
 	}
 	node := r.local.cluster.Nodes[fault.NodeIndex]
 	r.Logger.Info("starting a fault", "node", node.ID, "action", fault.Action)
-	if fault.Action == actionKill {
-		return r.killNode(ctx, fault, node)
+	switch fault.Action {
+	case actionKill, actionColdKill, actionStop:
+		return r.terminateNode(ctx, fault, node)
+	case actionJoin:
+		return r.startNode(ctx, fault.NodeIndex)
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(fault.Duration, forever))
 	defer cancel()
@@ -147,23 +165,40 @@ func (r *run) delayLinks(ctx context.Context, fault Fault, node *localcluster.Pr
 	return links.SetRoundTrip(fault.NodeIndex, node.PID, 0)
 }
 
-func (r *run) killNode(ctx context.Context, fault Fault, node *localcluster.Process) error {
+func (r *run) terminateNode(ctx context.Context, fault Fault, node *localcluster.Process) error {
 	// The CPU time and the counters of a process are lost with it.
 	name := getNodeName(fault.NodeIndex)
 	r.monitor.sampleServer(ctx, name, r.monitor.servers[name])
 	r.monitor.readUsage()
-	node.Kill()
+	if fault.Action == actionStop {
+		node.Stop()
+	} else {
+		node.Kill()
+	}
+	if fault.Action == actionColdKill {
+		if err := removeDiskCache(node); err != nil {
+			return err
+		}
+	}
 	if fault.Duration == 0 {
 		return nil
 	}
 	wait.Sleep(ctx, fault.Duration)
+	return r.startNode(ctx, fault.NodeIndex)
+}
+
+func removeDiskCache(node *localcluster.Process) error {
+	return os.RemoveAll(filepath.Join(node.DataDirectory, "object-cache"))
+}
+
+func (r *run) startNode(ctx context.Context, nodeIndex int) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), startTimeout)
 	defer cancel()
-	restartTime := time.Now()
+	node, startTime := r.local.cluster.Nodes[nodeIndex], time.Now()
 	if err := localcluster.StartProcesses(ctx, node); err != nil {
 		return err
 	}
-	r.Logger.Info("restarted a node", "node", node.ID, "time_to_ready", time.Since(restartTime))
-	r.local.setPID(name, node.PID)
+	r.Logger.Info("started a node", "node", node.ID, "time_to_ready", time.Since(startTime))
+	r.local.setPID(getNodeName(nodeIndex), node.PID)
 	return node.SetSpeed(r.Target.getNodeSpeed())
 }

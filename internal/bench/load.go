@@ -24,7 +24,7 @@ func (r *run) runLoad(ctx context.Context) error {
 	r.startTime = time.Now()
 	r.report.StartTime = r.startTime
 	r.mutex.Unlock()
-	r.firstTimestamp = cmp.Or(r.firstTimestamp, r.toTimestamp(r.startTime)-r.load.GetPushSpan())
+	r.firstTimestamp = cmp.Or(r.firstTimestamp, r.toTimestamp(r.startTime.Add(-r.Load.Backlog))-r.load.GetPushSpan())
 	r.probes.lastTimes = make([]time.Time, r.load.TenantCount)
 
 	background, backgroundContext := errgroup.WithContext(ctx)
@@ -127,6 +127,7 @@ func (r *run) runOpenLoop(ctx context.Context) {
 	}
 	startFlow(ordinaryFlow, 0, r.getOpenLoopDuration())
 	startFlow(burstFlow, r.Noise.Start, r.getNoiseEnd(r.getOpenLoopDuration()))
+	flows.Go(func() { r.sendBacklog(ctx) })
 	flows.Wait()
 	wait.SleepUntil(ctx, r.startTime.Add(r.getOpenLoopDuration()))
 }

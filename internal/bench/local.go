@@ -96,8 +96,9 @@ func (s *localServers) startRinglog(ctx context.Context) (err error) {
 	if target.NodeCores > 0 {
 		environment = []string{fmt.Sprint("GOMAXPROCS=", math.Ceil(target.NodeCores))}
 	}
+	lateNodeCount := len(s.config.listJoins())
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{Executable: target.Binary, DataDirectory: s.directory,
-		NodeCount: target.NodeCount, BasePort: target.BasePort, ConfigFile: target.ServerConfigFile,
+		NodeCount: target.NodeCount, LateNodeCount: lateNodeCount, BasePort: target.BasePort, ConfigFile: target.ServerConfigFile,
 		MemoryLimit: target.MemoryLimit, ObjstoreLatency: target.ObjstoreLatency, ServeArguments: target.ServeArguments,
 		HasLinks:        slices.ContainsFunc(s.config.Faults, func(fault Fault) bool { return fault.Action == actionSlowLink }),
 		NodeEnvironment: environment, Logger: s.config.Logger})
@@ -110,7 +111,7 @@ func (s *localServers) startRinglog(ctx context.Context) (err error) {
 		}
 	}
 	s.setPID(objstoreName, s.cluster.Objstore.PID)
-	for index, node := range s.cluster.Nodes {
+	for index, node := range s.cluster.Nodes[:target.NodeCount-lateNodeCount] {
 		s.setPID(getNodeName(index), node.PID)
 		err = errors.Join(err, node.SetSpeed(target.getNodeSpeed()))
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -105,7 +103,7 @@ func (r *run) runMonthSuite(ctx context.Context) error {
 func (r *run) restartWithoutCaches(ctx context.Context) error {
 	r.local.stopServers()
 	for _, node := range r.local.cluster.Nodes {
-		if err := os.RemoveAll(filepath.Join(node.DataDirectory, "object-cache")); err != nil {
+		if err := removeDiskCache(node); err != nil {
 			return err
 		}
 	}

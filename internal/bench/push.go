@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -112,6 +113,28 @@ func (r *run) runPreload(ctx context.Context) error {
 		}
 	}
 	return group.Wait()
+}
+
+// sendBacklog sends the pushes of LoadConfig.Backlog, oldest first, as fast as they are accepted.
+func (r *run) sendBacklog(ctx context.Context) {
+	// firstBacklogIndex is beyond the index of every scheduled push.
+	const firstBacklogIndex, backlogConcurrency = 1 << 33, 256
+	if r.Load.Backlog == 0 || !wait.SleepUntil(ctx, r.startTime.Add(r.Noise.Start)) {
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(backlogConcurrency)
+	rate, firstTime := r.getPushRate(ordinaryFlow), time.Now().Add(-r.Load.Backlog)
+	for index := 0; float64(index) < rate*r.Load.Backlog.Seconds() && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			push, _ := r.newPush(ordinaryFlow, firstBacklogIndex+index, firstTime.Add(toDuration(float64(index)/rate)))
+			o := r.newOperation(operationBacklog, push.Tenant, time.Now())
+			o.retryDeadline, o.policy = r.getDrainDeadline(), agentPolicies[cmp.Or(r.Load.Agents.Backoff, BackoffIgnoringRetryAfter)]
+			_ = r.sendNewPush(ctx, o, push) // A failure is in the record.
+			return nil
+		})
+	}
+	_ = group.Wait() // No call fails.
 }
 
 // generatePastPushes yields the pushes of all flows for duration from firstTime, and counts them as preloaded.

@@ -18,6 +18,7 @@ const (
 	operationFreshness  = "freshness"
 	operationRead       = "read"
 	operationPreload    = "preload"
+	operationBacklog    = "backlog push"
 	operationResend     = "resent push"
 	operationRecovery   = "resent failed push"
 	operationCommon     = "incident common"

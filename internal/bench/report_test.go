@@ -87,7 +87,7 @@ func TestParseFault(t *testing.T) {
 			t.Errorf("ParseFault(%q) = %+v, %v; expected %+v", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"kill:1", "stop:1@1s", "kill:1@30", "kill:-1@1s", "pause:1@1s+", "cpu=0%:1@1s", "kill:rank3@1s", "slow:1@1s", "kill:bucket@1s"} {
+	for _, text := range []string{"kill:1", "crash:1@1s", "kill:1@30", "kill:-1@1s", "pause:1@1s+", "cpu=0%:1@1s", "kill:rank3@1s", "slow:1@1s", "kill:bucket@1s"} {
 		if actual, err := ParseFault(text); err == nil {
 			t.Errorf("ParseFault(%q) = %+v; expected an error", text, actual)
 		}

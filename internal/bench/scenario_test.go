@@ -64,6 +64,27 @@ func TestScenarioChecksTheTargetsInEachMinute(t *testing.T) {
 	}
 }
 
+func TestOperatorScenariosHaveTheirOwnTargets(t *testing.T) {
+	config := newScenarioConfig()
+	config.Scenario = ScenarioConfig{Name: "test", RelaxesSearches: true, ForbidsUnavailable: true}
+	config.Faults = []Fault{{Action: actionStop, NodeIndex: 1, Start: time.Minute}}
+	fastSearches := newCell(CellKey{operationRare, groupBurst, 6, 0}, 95, 1900*time.Millisecond)
+	for expected, cell := range map[string]Cell{
+		"":                         newCell(CellKey{operationRare, groupBurst, 7, 1}, 5, time.Minute),
+		"p95 is 60000.0 ms":        newCell(CellKey{operationRare, groupBurst, 7, 1}, 6, time.Minute),
+		"1 attempts through nodes": {CellKey: CellKey{operationRead, groupQuiet, 7, 0}, Outcomes: Outcomes{Unavailable: 1}},
+	} {
+		expectProblem(t, config, []Cell{fastSearches, cell}, expected)
+	}
+	config.Scenario, config.Noise.Duration = ScenarioConfig{Name: "test", ExpectsOverload: true}, 0
+	config.Faults = []Fault{{Action: actionJoin, NodeIndex: 3, Start: time.Minute}}
+	for window, expected := range map[int]bool{2: false, 3: true, 8: true, 9: false} {
+		if actual := config.isOverloaded(CellKey{operationPush, groupBurst, window, 0}); actual != expected {
+			t.Errorf("isOverloaded of window %d is %v, expected %v", window, actual, expected)
+		}
+	}
+}
+
 func TestOverloadMayOnlyRefuseTheBurstQuickly(t *testing.T) {
 	config := newScenarioConfig()
 	config.Faults, config.Scenario.ExpectsOverload = nil, true

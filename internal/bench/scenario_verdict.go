@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,8 @@ const (
 	// A scenario must meet the targets in each scenarioPeriod. All kinds of incident search then have the same limit.
 	scenarioPeriod        = time.Minute
 	scenarioIncidentLimit = time.Second
+	// See ScenarioConfig.RelaxesSearches.
+	relaxedPercent, relaxedIncidentLimit = 95, 2 * time.Second
 	// maxRefusalLatency bounds the 99th percentile of the time until an expected refusal.
 	maxRefusalLatency = time.Second
 
@@ -28,6 +31,10 @@ type ScenarioConfig struct {
 	Grace time.Duration `json:"grace,omitempty"`
 	// ExpectsOverload means that the burst exceeds the capacity. The servers may then refuse the bursting tenants' requests.
 	ExpectsOverload bool `json:"expects_overload,omitempty"`
+	// ForbidsUnavailable fails the run for a 503 through a node without a fault, even if a retry succeeds.
+	ForbidsUnavailable bool `json:"forbids_unavailable,omitempty"`
+	// RelaxesSearches requires only that 95% of each kind of incident search take at most 2 s.
+	RelaxesSearches bool `json:"relaxes_searches,omitempty"`
 	// ExpectsLostQuorum means that the faults stop two replicas of a partition at once. See run.sendSearch.
 	ExpectsLostQuorum bool `json:"expects_lost_quorum,omitempty"`
 }
@@ -42,7 +49,15 @@ func (c *Config) overlapsWindow(window int, start, end time.Duration) bool {
 // isOverloaded reports whether the operations of key are part of an expected overload, or of the recovery from it.
 func (c *Config) isOverloaded(key CellKey) bool {
 	return c.Scenario.ExpectsOverload && key.Group == groupBurst &&
-		c.overlapsWindow(key.Window, c.Noise.Start, c.getNoiseEnd(c.getOpenLoopDuration())+maxRecoveryTime)
+		c.overlapsWindow(key.Window, c.Noise.Start, c.getOverloadEnd(c.getOpenLoopDuration())+maxRecoveryTime)
+}
+
+// getOverloadEnd returns the end of the burst, or the time at which the last node joins, if that is earlier.
+func (c *Config) getOverloadEnd(loadDuration time.Duration) time.Duration {
+	if joins := c.listJoins(); len(joins) > 0 {
+		loadDuration = min(loadDuration, slices.MaxFunc(joins, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) }).Start)
+	}
+	return c.getNoiseEnd(loadDuration)
 }
 
 // isExempt reports whether the targets do not apply to the operations of key. They apply to a slow node if the clients
@@ -60,6 +75,14 @@ func (c *Config) isInGrace(window int) bool {
 	})
 }
 
+func (r *Report) listForbiddenUnavailability() []string {
+	count := sumCells(r.Cells, func(key CellKey) bool { return !r.Config.isFaulty(key.Node) }).Unavailable
+	if !r.Config.Scenario.ForbidsUnavailable || count == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d attempts through nodes without a fault got 503", count)}
+}
+
 // listLateRefusals checks the expected refusals of each kind of operation.
 func (r *Report) listLateRefusals() (problems []string) {
 	for _, cell := range aggregateCells(r.Cells, func(key CellKey) CellKey { return CellKey{Operation: key.Operation} }) {
@@ -74,7 +97,7 @@ func (r *Report) listLateRefusals() (problems []string) {
 // measureGoodput returns the acknowledged lines and the answered searches per second, in each whole goodputPeriod of the burst.
 func (r *Report) measureGoodput() (lineRates, searchRates []float64) {
 	config := &r.Config
-	periodCount := max(int((config.getNoiseEnd(r.LoadDuration)-config.Noise.Start)/goodputPeriod), 0)
+	periodCount := max(int((config.getOverloadEnd(r.LoadDuration)-config.Noise.Start)/goodputPeriod), 0)
 	lineRates, searchRates = make([]float64, periodCount), make([]float64, periodCount)
 	for _, cell := range r.Cells {
 		offset := time.Duration(cell.Window)*config.Window - config.Noise.Start

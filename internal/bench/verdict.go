@@ -53,6 +53,7 @@ func (r *Report) ListProblems() []string {
 		problems = append(problems, r.listMissedTargets()...)
 		problems = append(problems, r.listLateFailoverProbes()...)
 		problems = append(problems, r.listSlowCounts()...)
+		problems = append(problems, r.listForbiddenUnavailability()...)
 		problems = append(problems, r.listLateRefusals()...)
 		problems = append(problems, r.listRuleProblems()...)
 		if r.Config.Scenario.ExpectsOverload {
@@ -88,6 +89,8 @@ func (c *Config) getTarget(kind string) (percent float64, limit time.Duration) {
 		return 100, maxFailoverFreshness
 	case kind == operationFreshness:
 		return 100, maxFreshness
+	case c.Scenario.RelaxesSearches && slices.Contains(incidentKinds, kind):
+		return relaxedPercent, relaxedIncidentLimit
 	case c.isScenario() && slices.Contains(incidentKinds, kind):
 		return 99, scenarioIncidentLimit
 	}

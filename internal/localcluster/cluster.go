@@ -22,6 +22,8 @@ type Config struct {
 	Executable    string
 	DataDirectory string
 	NodeCount     int
+	// LateNodeCount is the number of the last nodes that Start only plans. StartProcesses adds them to the cluster.
+	LateNodeCount int
 	// BasePort is the first of 2*NodeCount+1 ports: HTTP of each node, RPC of each node, then the object store.
 	BasePort int
 	// ConfigFile and MemoryLimit are passed to each node, unless they are empty.
@@ -72,7 +74,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		err = cluster.addLinks(config)
 	}
 	if err == nil {
-		err = cluster.startProcesses(ctx)
+		err = cluster.startProcesses(ctx, config.NodeCount-config.LateNodeCount)
 	}
 	if err != nil {
 		cluster.stopProcesses()
@@ -107,7 +109,7 @@ func warnOfUnstartedNodes(config Config) {
 	}
 }
 
-func (c *Cluster) startProcesses(ctx context.Context) error {
+func (c *Cluster) startProcesses(ctx context.Context, nodeCount int) error {
 	// The object store locks its directory, so no other cluster is using the data directory once it is ready.
 	if c.Objstore != nil {
 		if err := StartProcesses(ctx, c.Objstore); err != nil {
@@ -117,7 +119,7 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	if err := c.removeDescription(); err != nil {
 		return err
 	}
-	if err := StartProcesses(ctx, c.Nodes...); err != nil {
+	if err := StartProcesses(ctx, c.Nodes[:nodeCount]...); err != nil {
 		return err
 	}
 	description, err := json.MarshalIndent(c, "", "  ")

@@ -63,7 +63,7 @@ func (c *Config) planNode(index int, bucketURL, credentialsFile string) *Process
 		"--node-id", id,
 		"--zone", fmt.Sprintf("zone-%c", 'a'+index%zoneCount),
 		"--rpc-addr", formatAddress(c.BasePort + c.NodeCount + index),
-		"--expected-nodes", strconv.Itoa(c.NodeCount),
+		"--expected-nodes", strconv.Itoa(c.NodeCount - c.LateNodeCount),
 		"--bucket", bucketURL,
 		"--bucket-credentials-file", credentialsFile,
 	}
