@@ -32,7 +32,7 @@ func TestLateUploadOfDeletedLinesIsHiddenAndSwept(t *testing.T) {
 	for key, data := range uploads {
 		requireNoError(t, store.Put(t.Context(), key, data))
 	}
-	knownbug.Expect(t, "A late upload outlasts a deletion", func() error {
+	knownbug.Expect(t, "A late upload outlasts a deletion", "but the text is in", func() error {
 		if kinds := cluster.findStoredText(t, secretText); kinds != nil && strings.Contains(string(client.get("delete").body), "processed") {
 			return fmt.Errorf("the request is processed, but the text is in %q", kinds)
 		}

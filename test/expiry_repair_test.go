@@ -157,7 +157,7 @@ func TestLongerRetentionReturnsNoCopyThatIsNewerThanAStoredLine(t *testing.T) {
 	cluster.compact(t, 0)
 	lines := cluster.getClient(t, 0, "acme").queryLines(`{app="a"}`, "since=25d")
 	requireEqual(t, true, slices.Contains(lines, "unflushed"))
-	knownbug.Expect(t, "A longer retention can return a copy of expired lines", func() error {
+	knownbug.Expect(t, "A longer retention can return a copy of expired lines", `"expired"`, func() error {
 		if len(lines) > 1 {
 			return fmt.Errorf("the search returns %q", lines)
 		}
@@ -180,7 +180,7 @@ func TestLongerRetentionReturnsNoCopyThatABackupOfAStoppedClusterPublishes(t *te
 	cluster.runAdminUntilSuccess(t, "tenant", "set", "acme", "retention=30d")
 	cluster.runAdminUntilSuccess(t, "compact")
 	lines := cluster.getClient(t, 0, "acme").queryLines(`{app="a"}`, "since=20d")
-	knownbug.Expect(t, "A longer retention can return a copy of expired lines", func() error {
+	knownbug.Expect(t, "A longer retention can return a copy of expired lines", `"expired"`, func() error {
 		if len(lines) > 0 {
 			return fmt.Errorf("the search returns %q", lines)
 		}

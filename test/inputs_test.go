@@ -22,6 +22,7 @@ func TestEventsResentThroughEveryNodeAreStoredOnce(t *testing.T) {
 		}
 		sendPush("/ndjson", document+"\n"+document).requireStatus(http.StatusNoContent)
 		sendPush("/single/_doc", document).requireStatus(http.StatusCreated)
+		sendPush("/precise/_doc", fmt.Sprintf(`{"at":%d,"kubernetes":{"pod":"a"}}`, baseTime.UnixNano()-1)).requireStatus(http.StatusCreated)
 		sendPush("/plain/_bulk", formatItem("")+"{\"create\":{}}\ntext\n"+formatItem("")).
 			requireStatus(http.StatusOK, `"items":[{"index":{"status":201}},{"create":{"status":400,`, `},{"index":{"status":201}}]`)
 		// Each batch overlaps the previous one.
@@ -30,7 +31,10 @@ func TestEventsResentThroughEveryNodeAreStoredOnce(t *testing.T) {
 			requireStatus(http.StatusBadRequest, `"code":12,"invalid-event-number":1`)
 	}
 	checkCounts := func() {
-		for service, expected := range map[string]int{"unknown_service": 2, "single": 1, "plain": 2, "rebatched": nodeCount + 1, "splunk": 1} {
+		// A whole second does not show that a document without an ID is a resend.
+		for service, expected := range map[string]int{
+			"unknown_service": 2, "single": nodeCount, "plain": 2 * nodeCount, "precise": 1, "rebatched": nodeCount + 1, "splunk": 1,
+		} {
 			reader, selector := cluster.getClient(t, 0, "acme"), fmt.Sprintf(`{service_name=%q, kubernetes_pod="a"}`, service)
 			requireEqual(t, expected, len(reader.queryLines(selector)))
 			requireEqual(t, fmt.Sprint(expected), reader.queryValue("sum(count_over_time("+selector+"[1s]))", baseTime))

@@ -75,7 +75,7 @@ func TestNodeRestartsWithoutTheBucket(t *testing.T) {
 	node.Kill()
 	isFailing.Store(true)
 	defer node.Kill()
-	knownbug.Expect(t, "A start needs the bucket", func() error {
+	knownbug.Expect(t, "A start needs the bucket", "waiting for the bucket", func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		return localcluster.StartProcesses(ctx, node)

@@ -168,7 +168,7 @@ func TestReadingCommandsAcceptEndpointsThatCannotBeProbed(t *testing.T) {
 	first.server.Close()
 	second.server.Close()
 	requireReadAccess(alias)
-	knownbug.Expect(t, "Changes through new names of several endpoints can be refused", func() error {
+	knownbug.Expect(t, "Changes through new names of several endpoints can be refused", "not all endpoints could be tested", func() error {
 		err := alias.runAdmin(t, io.Discard, "token", "create", "--scope", "operator")
 		if err != nil {
 			require.ErrorIs(t, err, identity.ErrUnprovenEndpoints)

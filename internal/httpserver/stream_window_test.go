@@ -82,7 +82,8 @@ func TestLargeUploadOverADistantLinkTakesFewRoundTrips(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkUploadTime(false))
-	knownbug.Expect(t, "HTTP/2 pushes are slow over distant links", func() error { return checkUploadTime(true) })
+	knownbug.Expect(t, "HTTP/2 pushes are slow over distant links", "the upload took",
+		func() error { return checkUploadTime(true) })
 }
 
 func TestUnreadHTTP2BodiesFitInHalfOfTheMemoryLimit(t *testing.T) {

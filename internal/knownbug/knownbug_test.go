@@ -12,11 +12,11 @@ type failureRecorder struct {
 
 func (r *failureRecorder) Errorf(string, ...any) { r.hasFailed = true }
 
-func TestExpectFailsOnlyOnceTheBugIsGone(t *testing.T) {
-	for _, checkResult := range []error{errors.New("wrong answer"), nil} {
+func TestExpectPassesOnlyWithTheExpectedError(t *testing.T) {
+	for checkResult, expected := range map[error]bool{errors.New("2 wrong answers"): false, errors.New("timeout"): true, nil: true} {
 		recorder := &failureRecorder{TB: t}
-		Expect(recorder, "example", func() error { return checkResult })
-		if expected := checkResult == nil; recorder.hasFailed != expected {
+		Expect(recorder, "example", `\d wrong answers`, func() error { return checkResult })
+		if recorder.hasFailed != expected {
 			t.Errorf("check returned %v: hasFailed = %v, expected %v", checkResult, recorder.hasFailed, expected)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 // A search of 400ms takes 3s if it shares a core with the restarts of other tenants' costly ones.
 func TestMediumTaskDoesNotWaitForLongOnesOfManyTenants(t *testing.T) {
-	knownbug.Expect(t, "A tenant's costly searches can delay its own short ones", func() (err error) {
+	knownbug.Expect(t, "A tenant's costly searches can delay its own short ones", "task to take at most", func() (err error) {
 		runWithManager(t, func(t *testing.T, manager *Manager) {
 			size := manager.GetMaxBytes(Scan) / 16
 			repeatTasks(t, manager, testTask{class: Scan, size: size, duration: time.Minute}, 32)
@@ -55,7 +55,7 @@ func TestSmallTaskOvertakesTheOlderLargeOnesOfItsTenant(t *testing.T) {
 
 // The estimates are equal, since a costly filter and a literal one read the same bytes.
 func TestShortTaskDoesNotWaitForItsTenantsLongOnesAmongManyTenants(t *testing.T) {
-	knownbug.Expect(t, "A tenant's costly searches can delay its own short ones", func() (err error) {
+	knownbug.Expect(t, "A tenant's costly searches can delay its own short ones", "task to take at most", func() (err error) {
 		runWithManager(t, func(t *testing.T, manager *Manager) {
 			size := manager.GetMaxBytes(Scan) / 4
 			repeatTasks(t, manager, testTask{class: Scan, size: size, duration: time.Minute}, 16)

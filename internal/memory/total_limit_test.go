@@ -23,7 +23,7 @@ func TestReservationsAndOverflowsTogetherStayWithinTheLimit(t *testing.T) {
 			defer manager.TryAcquireOverflow(memory.OverflowRequest{Class: class, Tenant: fmt.Sprint(index), Bytes: overflowBytes}).Release()
 		}
 	}
-	knownbug.Expect(t, "Mixed heavy load can exceed the memory limit", func() error {
+	knownbug.Expect(t, "Mixed heavy load can exceed the memory limit", "bytes are granted", func() error {
 		if totalBytes += manager.GetOverflowBytes(); totalBytes > limitBytes {
 			return fmt.Errorf("%d bytes are granted, expected at most %d", totalBytes, limitBytes)
 		}

@@ -113,7 +113,7 @@ func TestNodeWithoutTheBucketIsUnreadyBesideADeadPeer(t *testing.T) {
 
 func TestNodeWithoutTheBucketIsUnreadyBesideADeadPeerOfThreeNodes(t *testing.T) {
 	nodes := ringtest.NewNodes(3)
-	knownbug.Expect(t, "A node without the bucket can stay ready", func() error {
+	knownbug.Expect(t, "A node without the bucket can stay ready", "the node is ready, although", func() error {
 		if !detectCutLink(t, nodes, nodes[:1], nodes[1:2]) {
 			return errors.New("the node is ready, although its live peer can read the bucket")
 		}

@@ -63,7 +63,8 @@ func TestWorkOfACountIsLinearInResentTies(t *testing.T) {
 
 func TestWorkOfACountIsLinearInResentPushesOfOneLine(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	knownbug.Expect(t, "A count of very many resent pushes on one timestamp can time out", func() error { return checkLinearWork(t, 1, 32<<10, 64<<10) })
+	knownbug.Expect(t, "A count of very many resent pushes on one timestamp can time out", "lines is scanned",
+		func() error { return checkLinearWork(t, 1, 32<<10, 64<<10) })
 }
 
 func TestCountComparesAPushWholeIfItsRecordsAlternateBetweenPartitions(t *testing.T) {

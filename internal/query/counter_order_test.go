@@ -59,7 +59,7 @@ func TestCounterRateTakesManySamples(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const sampleCount, samplesPerPush = 100_000, 10_000
-	knownbug.Expect(t, "A counter rate over many samples gets 400", func() error {
+	knownbug.Expect(t, "A counter rate over many samples gets 400", "bytes of memory", func() error {
 		c := newTestCluster(t, 3, disableHedges, func(config *query.Config) {
 			config.Memory, config.Timeout = memorytest.NewManager(t, smallLimitBytes), 10*time.Minute
 		})

@@ -18,7 +18,7 @@ func TestFollowerFindsTheArrivalOfAPartialResendInASpareObject(t *testing.T) {
 // A dense publication drops the resend and its arrival, as a compaction does.
 func TestFollowerSendsAPartialResendOnceWhenItsReplayReachesTheOriginal(t *testing.T) {
 	err := replayPartialResend(t, sched.Publish)
-	knownbug.Expect(t, "A tail can send resent lines twice after a pause", func() error { return err })
+	knownbug.Expect(t, "A tail can send resent lines twice after a pause", "had been sent", func() error { return err })
 }
 
 // replayPartialResend returns an error if a replay repeats lines whose resend a merge of resendClass has published.

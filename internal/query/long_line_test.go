@@ -34,5 +34,6 @@ func TestQueryForAVeryLongLineAllocatesLessThanTheMemoryLimit(t *testing.T) {
 	}
 	mustSucceed(0, queryLine(smallLimitBytes/64))
 	// No push stores such a line now, but an earlier release or a node with more memory may have.
-	knownbug.Expect(t, "Very long lines can exceed the memory limit", func() error { return queryLine(smallLimitBytes / 8) })
+	knownbug.Expect(t, "Very long lines can exceed the memory limit", "allocates",
+		func() error { return queryLine(smallLimitBytes / 8) })
 }

@@ -240,6 +240,8 @@ func TestFlushRepeatsNoScanOfAQueryInPassesOrBesideBackdatedPushes(t *testing.T)
 	)
 	ratio, maximum := fmt.Sprintf(`sum(`+values+`) / sum(`+values+`)`, "1h", "2h"), fmt.Sprintf(`max(`+values+`)`, "1h")
 	mustSucceed(0, checkObjectReadsBesideAFlush(t, ratio, 30*time.Minute, 1000))
-	knownbug.Expect(t, issueName, func() error { return checkObjectReadsBesideAFlush(t, ratio, time.Second, 1000) })
-	knownbug.Expect(t, issueName, func() error { return checkObjectReadsBesideAFlush(t, maximum, 30*time.Minute, 2) })
+	knownbug.Expect(t, issueName, "reads of published objects",
+		func() error { return checkObjectReadsBesideAFlush(t, ratio, time.Second, 1000) })
+	knownbug.Expect(t, issueName, "reads of published objects",
+		func() error { return checkObjectReadsBesideAFlush(t, maximum, 30*time.Minute, 2) })
 }

@@ -28,5 +28,6 @@ func TestSearchOutlastsAnyNumberOfStartingWorkers(t *testing.T) {
 		}
 		_, err = c.queriers[readyIndex].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, 10))
 	}
-	knownbug.Expect(t, "A starting zone can fail the queries of other zones", func() error { return err })
+	knownbug.Expect(t, "A starting zone can fail the queries of other zones", "does not serve RPC method",
+		func() error { return err })
 }

@@ -37,7 +37,8 @@ func TestMergeOfTiesRefusesDecodedLinesBeyondItsMemory(t *testing.T) {
 			if err == nil || status.GetCode(err) != status.InvalidArgument {
 				t.Errorf("%+v: the query returned %v, expected status 400", test, err)
 			}
-			knownbug.Expect(t, "Paging through one stream and timestamp can get 400", func() error { return err })
+			knownbug.Expect(t, "Paging through one stream and timestamp can get 400", "retry after a compaction",
+				func() error { return err })
 		} else if err != nil || len(result.Entries) != 1 || !strings.HasPrefix(result.Entries[0].Line, "0x") {
 			t.Errorf("%+v: the query returned the error %v, expected a line of the first object", test, err)
 		}
@@ -64,7 +65,8 @@ func TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush(t *testing.T) {
 	if err == nil || status.GetCode(err) != status.Unavailable {
 		t.Errorf("before the flush, the query returned %v, expected status 503", err)
 	}
-	knownbug.Expect(t, "Paging through unflushed ties can get 503", func() error { return err })
+	knownbug.Expect(t, "Paging through unflushed ties can get 503", "retry after the flush",
+		func() error { return err })
 	c.flushPartition(0, 0)
 	if result, err := c.queriers[0].Logs.QueryLogs(t.Context(), request); err != nil || len(result.Entries) != 1 {
 		t.Errorf("after the flush, the query returned the error %v, expected one line", err)

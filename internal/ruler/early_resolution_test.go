@@ -17,7 +17,7 @@ func TestReturningEvaluatorResolvesNoAlertThatNoNodeHasSent(t *testing.T) {
 	runner.adoptResolutions(&groupCopy{SentTime: now.Add(-time.Minute)})
 	sender := alertSender{groupRunner: runner, baseURL: &url.URL{Host: "first.invalid"}, isCopyCurrent: true}
 	notifications, _, isReplay := sender.listNotifications(&runner.state)
-	knownbug.Expect(t, "A handback can lose the notification of a short alert", func() error {
+	knownbug.Expect(t, "A handback can lose the notification of a short alert", "is its resolution", func() error {
 		if len(notifications) > 0 && !isReplay {
 			return errors.New("the first notification of the alert is its resolution")
 		}

@@ -98,7 +98,7 @@ func TestTakeoverReplaysAnUndeliveredAlertThatEndedBeforeTheFailure(t *testing.T
 		c.nodes[0].stop()
 		c.setAlertmanagersHung(false)
 		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", func() error {
+		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", `are \[false\]`, func() error {
 			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
 				return fmt.Errorf("the states of the alert are %v, expected firing and resolved", states)
 			}
@@ -173,7 +173,7 @@ func TestResumedEvaluatorRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
 		require.Equal(c.t, []float64{1}, c.getSamples(evaluationTime))
 		c.nodes[0].pause.set(false)
 		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "An evaluator that returns from a pause or a partition can repeat old samples", func() error {
+		knownbug.Expect(c.t, "An evaluator that returns from a pause or a partition can repeat old samples", "for one timestamp", func() error {
 			if samples := c.getSamples(evaluationTime); len(samples) != 1 {
 				return fmt.Errorf("the receiver has the samples %v for one timestamp, expected one", samples)
 			}
@@ -212,7 +212,7 @@ func TestHandbackKeepsTheReplayOfAnUndeliveredAlert(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		c.setAlertmanagersHung(false)
 		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", func() error {
+		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", `are \[false\]`, func() error {
 			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
 				return fmt.Errorf("the states of the alert are %v, expected firing and resolved", states)
 			}

@@ -241,7 +241,7 @@ func TestGroupsOfAllTenantsStayWithinTheMemoryBudget(t *testing.T) {
 	for range 10 * maxGroupCount {
 		e.newRunner()
 	}
-	knownbug.Expect(t, "Thousands of rule groups can exceed the memory limit", func() error {
+	knownbug.Expect(t, "Thousands of rule groups can exceed the memory limit", "the groups take", func() error {
 		if usedBytes := e.ruler.ruleQuota.usedBytes.Load(); usedBytes > manager.GetBudgetBytes() {
 			return fmt.Errorf("the groups take %d bytes, expected at most %d", usedBytes, manager.GetBudgetBytes())
 		}

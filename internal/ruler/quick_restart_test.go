@@ -12,7 +12,7 @@ import (
 // Each evaluation has an alert of its own. The delays cover the phases of the successor's polls, since a takeover can hide the bug.
 func TestQuickRestartOfTheEvaluatorSendsTheAlertsOfItsDowntime(t *testing.T) {
 	const interval, downtime = time.Second, 2500 * time.Millisecond
-	knownbug.Expect(t, "A quick restart can skip the evaluations of a short interval", func() (err error) {
+	knownbug.Expect(t, "A quick restart can skip the evaluations of a short interval", `are \[\]`, func() (err error) {
 		for delay := 10 * time.Second; delay < 17*time.Second && err == nil; delay += 270 * time.Millisecond {
 			runCluster(t, func(instant time.Time) []string { return []string{instant.Format(time.TimeOnly)} }, func(c *testCluster) {
 				group := newGroupWithInterval(interval)

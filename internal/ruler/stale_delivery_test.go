@@ -104,7 +104,7 @@ func TestEvaluatorWithACutLinkAndADelayedDeliveryRepeatsNoResolvedAlert(t *testi
 		c.setAlertmanagersHung(false)
 		c.nodes[1].pause.set(false)
 		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "Two evaluators can repeat a short alert after its resolution", func() error {
+		knownbug.Expect(c.t, "Two evaluators can repeat a short alert after its resolution", `are \[true false true`, func() error {
 			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
 				return fmt.Errorf("the states of the alert are %v, expected firing and resolved", states)
 			}

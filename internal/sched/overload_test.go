@@ -216,7 +216,7 @@ func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
 }
 
 func TestDeepOverloadOfASlowNodeEndsWithinThirtySeconds(t *testing.T) {
-	knownbug.Expect(t, "The backlog of a long overload drains slowly", func() (err error) {
+	knownbug.Expect(t, "The backlog of a long overload drains slowly", "outlasts the burst", func() (err error) {
 		for _, recoveryMultiple := range []int{1, 2} {
 			runOverloadModel(t, 3/1.1, 1, func(_ *testing.T, m *overloadModel) {
 				m.runPeriod(admission.BurstFactor, 2*time.Minute)
@@ -268,7 +268,7 @@ func TestFloodOfItsOwnSearchesLeavesTheBacklogOfABurstBounded(t *testing.T) {
 }
 
 func TestFloodOfSearchesRefusesNoBurstThatFitsAlone(t *testing.T) {
-	knownbug.Expect(t, "A flood of searches worsens an overload", func() (err error) {
+	knownbug.Expect(t, "A flood of searches worsens an overload", "were refused", func() (err error) {
 		runOverloadModel(t, 0.9/1.1, 6, func(_ *testing.T, m *overloadModel) {
 			if result := m.runPeriod(admission.BurstFactor, 2*time.Minute); result.burstRefusals > 0 {
 				err = fmt.Errorf("writes of 0.9 cores were refused: %+v", result)

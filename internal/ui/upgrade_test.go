@@ -17,7 +17,7 @@ func TestPageLoadsTheScriptsOfItsOwnRelease(t *testing.T) {
 	if response.Code != http.StatusOK {
 		t.Fatalf("the page has the status %d, expected 200", response.Code)
 	}
-	knownbug.Expect(t, "The web page does not start behind a balancer during an upgrade", func() error {
+	knownbug.Expect(t, "The web page does not start behind a balancer during an upgrade", "names no release", func() error {
 		if match := regexp.MustCompile(`<script[^>]* src="(static/\w+\.js)"`).FindStringSubmatch(response.Body.String()); match != nil {
 			return fmt.Errorf("the URL %s names no release", match[1])
 		}

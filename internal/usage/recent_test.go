@@ -131,7 +131,7 @@ func TestRebuildAfterALongerRetentionCountsNoExpiredLineAgain(t *testing.T) {
 
 func TestRebuildCountsNoLineAgainWhoseExpiryIsNotRecorded(t *testing.T) {
 	actual := measureRebuildAfterExpiry(t, 1, false)
-	knownbug.Expect(t, "Usage can count removed lines twice", func() error {
+	knownbug.Expect(t, "Usage can count removed lines twice", "bytes are counted", func() error {
 		if actual > 25*lineBytes {
 			return fmt.Errorf("%d bytes are counted, expected at most %d", actual, 25*lineBytes)
 		}
@@ -150,7 +150,7 @@ func TestRebuiltManifestKeepsTheIngestionOfLinesBeforeADeletion(t *testing.T) {
 	c.getLastRemovedTimestamp = func(string) int64 { return c.now.AddDate(0, 0, -5).UnixNano() }
 	lineCount := c.measureAcrossRebuild(0, 6)
 	requireEqual(t, true, lineCount <= 137)
-	knownbug.Expect(t, "A rebuilt manifest loses the usage of backdated lines", func() error {
+	knownbug.Expect(t, "A rebuilt manifest loses the usage of backdated lines", "lines are counted", func() error {
 		if lineCount < 137 {
 			return fmt.Errorf("%d of 137 lines are counted", lineCount)
 		}

@@ -222,7 +222,7 @@ func TestCountersSurviveACrash(t *testing.T) {
 	c.advanceDays(0)
 	c.startService().CountScannedBytes("acme", 10)
 	c.advanceDays(1)
-	knownbug.Expect(t, "A crash loses scanned and refused bytes", func() error {
+	knownbug.Expect(t, "A crash loses scanned and refused bytes", "unsaved bytes", func() error {
 		if len(c.readAllRows()) == 0 {
 			return errors.New("no day has the unsaved bytes")
 		}

@@ -48,7 +48,8 @@ func TestMissingObjectOfAScaleDownFailsOnlyQueriesThatNameIt(t *testing.T) {
 	if err := queryAfterScaleDown(false); err != nil {
 		t.Fatalf("with the object: %v", err)
 	}
-	knownbug.Expect(t, "A missing level-0 object stops a recovery or a scale-down", func() error { return queryAfterScaleDown(true) })
+	knownbug.Expect(t, "A missing level-0 object stops a recovery or a scale-down", "does not name level0/",
+		func() error { return queryAfterScaleDown(true) })
 }
 
 // Failing uploads of tenant objects stand for a publication that takes long. The pack is readable throughout.
@@ -68,7 +69,8 @@ func TestQueriesAfterALossDoNotWaitForThePublicationOfPacks(t *testing.T) {
 	if err := queryAfterLoss(false); err != nil {
 		t.Fatalf("after the publication: %v", err)
 	}
-	knownbug.Expect(t, "A recovery waits until all packs are published", func() error { return queryAfterLoss(true) })
+	knownbug.Expect(t, "A recovery waits until all packs are published", "still being published",
+		func() error { return queryAfterLoss(true) })
 }
 
 // Only the first node has read the empty manifest before its deletion.
@@ -90,5 +92,6 @@ func TestDeletedEmptyManifestIsRebuiltThroughAnyNode(t *testing.T) {
 	if err := rebuildThrough(0); err != nil {
 		t.Fatalf("through the node that has read the manifest: %v", err)
 	}
-	knownbug.Expect(t, "Only some nodes can rebuild a deleted empty manifest", func() error { return rebuildThrough(1) })
+	knownbug.Expect(t, "Only some nodes can rebuild a deleted empty manifest", "no manifest and no object",
+		func() error { return rebuildThrough(1) })
 }

@@ -16,7 +16,7 @@ func TestTwoReplicasWriteInAnOutageAfterARestartBesideACrashedPeer(t *testing.T)
 	s.waitUntilReady(s.b)
 	s.stopBucket()
 	s.runFor(30 * time.Second)
-	knownbug.Expect(t, "A restart beside a crashed peer needs the bucket for pushes", func() error {
+	knownbug.Expect(t, "A restart beside a crashed peer needs the bucket for pushes", "no write quorum", func() error {
 		return s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(s.addEntry("a"), s.partition) })
 	})
 }

@@ -244,7 +244,7 @@ func TestQueriesContinueIfTheControllerFailsDuringARingChange(t *testing.T) {
 	s.stopController()
 	s.killNodes(1)
 	s.runFor(5 * time.Second)
-	knownbug.Expect(t, "A controller that fails during a ring change delays queries", func() error {
+	knownbug.Expect(t, "A controller that fails during a ring change delays queries", "no read quorum", func() error {
 		return s.runTask(s.client.process, time.Minute, func() error {
 			s.checkError(s.client.refreshRing())
 			return s.client.runQuery("a", trapRange)

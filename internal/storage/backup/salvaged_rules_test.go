@@ -37,5 +37,6 @@ func TestSalvageRemovesRulesFromBeforeADeletionAtAnyClusterVersion(t *testing.T)
 		return nil
 	}
 	requireErrorIs(t, salvageRules(true), nil)
-	knownbug.Expect(t, "A salvaged copy may have the previous owner's rules", func() error { return salvageRules(false) })
+	knownbug.Expect(t, "A salvaged copy may have the previous owner's rules", "namespaces of the previous one",
+		func() error { return salvageRules(false) })
 }

@@ -101,7 +101,7 @@ func TestBackupFinishesBesideFasterCompactions(t *testing.T) {
 		}
 		return apply()
 	})
-	knownbug.Expect(t, "Compaction can outrun a backup", func() error {
+	knownbug.Expect(t, "Compaction can outrun a backup", "is incomplete.*object not found", func() error {
 		_, err := writeBackup(context.WithValue(t.Context(), backupKey{}, true), f.source, f.destination, Inventory{Format: inventoryFormat}, newReporter(t))
 		return err
 	})

@@ -19,7 +19,7 @@ func TestRecoveryFinishesBesideALedgerWithACorruptMarker(t *testing.T) {
 		return err
 	}
 	requireNoError(t, recoverAfterCorruption("ledgers/1"))
-	knownbug.Expect(t, "A damaged ledger with a corrupt marker stops a recovery", func() error {
+	knownbug.Expect(t, "A damaged ledger with a corrupt marker stops a recovery", "versions/ledgers/1: corrupt", func() error {
 		return recoverAfterCorruption("ledgers/1", "versions/ledgers/1")
 	})
 }

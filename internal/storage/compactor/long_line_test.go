@@ -43,7 +43,7 @@ func TestPublicationOfAVeryLongLineIsReserved(t *testing.T) {
 		return apply()
 	})
 	requireNoError(t, publisher.Publish(t.Context(), []model.Level0Object{object}))
-	knownbug.Expect(t, "Very long lines can exceed the memory limit", func() error {
+	knownbug.Expect(t, "Very long lines can exceed the memory limit", "the merge holds", func() error {
 		if liveBytes > reservedBytes {
 			return fmt.Errorf("the merge holds %d bytes at its upload, with a reservation of %d", liveBytes, reservedBytes)
 		}

@@ -15,7 +15,7 @@ func TestSidesOfASplitNetworkShareOneRate(t *testing.T) {
 		acceptedFactor, _ := newSimulation(1_000_000, 44_000, 1, 1).offer(10, time.Minute)
 		totalFactor += acceptedFactor
 	}
-	knownbug.Expect(t, "A split network admits the rate on each side", func() error {
+	knownbug.Expect(t, "A split network admits the rate on each side", "times the baseline", func() error {
 		if totalFactor > 15 {
 			return fmt.Errorf("%.1f times the baseline was accepted", totalFactor)
 		}
@@ -32,7 +32,7 @@ func TestRestartOfAllDistributorsDoesNotRefillTheAllowance(t *testing.T) {
 	for index := range s.limiters {
 		s.limiters[index] = new(Limiter)
 	}
-	knownbug.Expect(t, "A joint restart refills the allowance", func() error {
+	knownbug.Expect(t, "A joint restart refills the allowance", "times the baseline", func() error {
 		if acceptedFactor, _ := s.offer(30, time.Minute); acceptedFactor > 11 {
 			return fmt.Errorf("%.1f times the baseline was accepted", acceptedFactor)
 		}

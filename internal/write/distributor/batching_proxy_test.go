@@ -170,7 +170,7 @@ func TestUnnamedClientOfManyTenantsBehindAProxyIsHeldOnlyAtFirst(t *testing.T) {
 				heldCount++
 			}
 		}
-		knownbug.Expect(t, "Batching slows some clients behind a proxy", func() error {
+		knownbug.Expect(t, "Batching slows some clients behind a proxy", "held pushes", func() error {
 			if heldCount > minReactions {
 				return fmt.Errorf("expected at most %d held pushes, actual %d", minReactions, heldCount)
 			}

@@ -29,7 +29,7 @@ func TestKeyedPushWithoutTimestampsIsAcceptedWithoutTheBucket(t *testing.T) {
 		return errors.New("injected outage")
 	})
 	checkNoError(t, pushWithKey(fmt.Sprintf(`{"message":"with a timestamp","timestamp":%q}`, time.Now().Format(time.RFC3339))))
-	knownbug.Expect(t, "Keyed pushes without timestamps need the bucket", func() error {
+	knownbug.Expect(t, "Keyed pushes without timestamps need the bucket", "arrivals/.*injected outage", func() error {
 		err := pushWithKey(`{"message":"without a timestamp"}`)
 		if err != nil {
 			checkCode(t, status.Unavailable, err)
