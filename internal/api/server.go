@@ -108,6 +108,7 @@ type server struct {
 	requestDuration *prometheus.HistogramVec
 	routes          []string
 	bulkRequestLock *semaphore.Weighted
+	refusals        refusalPacer
 }
 
 // A handler either writes a response and returns nil, or returns an error and writes nothing.
@@ -216,8 +217,12 @@ func (s *server) handle(pattern string, serve handler) {
 		}
 		if err := serve(writer, request); err != nil {
 			err = classifyCancellation(request, err)
-			if status.GetCode(err) == status.Internal {
+			switch status.GetCode(err) {
+			case status.Internal:
 				s.Logger.Error("request failed", "route", pattern, "error", err)
+			case status.Unauthenticated, status.PermissionDenied:
+				s.refusals.waitForTurn(request.Context(), s.Memory.GetBudgetBytes)
+			default:
 			}
 			WriteError(writer, request, err)
 		}

@@ -78,6 +78,10 @@ func (v *Verifier) Run(ctx context.Context) error {
 
 // waitForRefresh returns the result of a refresh that starts after the call, or status.Unavailable.
 func (v *Verifier) waitForRefresh(ctx context.Context) (*providerState, error) {
+	defer v.refreshWaiterCount.Add(-1)
+	if v.refreshWaiterCount.Add(1) > maxWaitingTokens {
+		return nil, errTooManyTokens
+	}
 	next := v.nextRefresh.Load()
 	v.refreshRequests.Notify()
 	select {

@@ -27,6 +27,9 @@ const (
 	maxTokenBytes = 32 << 10
 	// verificationTimeout bounds the wait of a token that is not cached, for its key and for its turn.
 	verificationTimeout = 5 * time.Second
+	// maxWaitingTokens keeps such tokens from filling the listener's connections. The tokens of unknown keys have a
+	// limit of their own, since they wait longest.
+	maxWaitingTokens = 128
 	// A failed verification blocks the next one for failureDelayFactor times its duration, and at most maxFailureDelay,
 	// since a pause of the process also counts as duration.
 	failureDelayFactor, maxFailureDelay = 9, 50 * time.Millisecond
@@ -62,6 +65,8 @@ type Verifier struct {
 	refreshRequests wait.Signal
 
 	verificationLock *semaphore.Weighted
+	// refreshWaiterCount and lockWaiterCount count the callers of waitForRefresh and of acquireVerificationLock.
+	refreshWaiterCount, lockWaiterCount atomic.Int64
 	// verified is keyed by the SHA-256 of the credential. It keeps expired tokens too, which agents repeat.
 	verified *otter.Cache[[sha256.Size]byte, verifiedToken]
 }
@@ -167,8 +172,8 @@ func (v *Verifier) verifySignedToken(ctx context.Context, credential string) (ve
 	if keys == nil {
 		return verifiedToken{}, newInvalidTokenError("the OIDC provider has no key with the ID %.100q", header.KeyID)
 	}
-	if err := v.verificationLock.Acquire(ctx, 1); err != nil {
-		return verifiedToken{}, status.Errorf(status.Unavailable, "too many new OIDC tokens await their verification")
+	if err := v.acquireVerificationLock(ctx); err != nil {
+		return verifiedToken{}, err
 	}
 	startTime := time.Now()
 	// checkValidNow checks the times at each use, and ClientID allows only one audience.
@@ -190,6 +195,16 @@ func (v *Verifier) verifySignedToken(ctx context.Context, credential string) (ve
 	}
 	v.verificationLock.Release(1)
 	return token, err
+}
+
+var errTooManyTokens = status.Errorf(status.Unavailable, "too many new OIDC tokens await their verification")
+
+func (v *Verifier) acquireVerificationLock(ctx context.Context) error {
+	defer v.lockWaiterCount.Add(-1)
+	if v.lockWaiterCount.Add(1) > maxWaitingTokens || v.verificationLock.Acquire(ctx, 1) != nil {
+		return errTooManyTokens
+	}
+	return nil
 }
 
 func (v *Verifier) isAudience(audience string) bool {

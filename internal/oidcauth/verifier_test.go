@@ -248,7 +248,17 @@ func TestFloodOfBadTokensDelaysNeitherCachedTokensNorTheProvider(t *testing.T) {
 		ended, cancel := context.WithCancel(t.Context())
 		cancel()
 		require.Value(p.VerifyToken(ended, valid))
-		p.requireResult(t, signToken(key, claimMap{"sub": "u2"}), "503 too many new OIDC tokens")
+		p.setKeys(true)
+		for _, waiting := range []string{signToken(key, claimMap{"sub": "u2"}), signToken(newKey("b"), nil)} {
+			for range maxWaitingTokens {
+				flood.Go(func() { p.requireResult(t, waiting, "503") })
+			}
+			synctest.Wait()
+			startTime = time.Now()
+			p.requireResult(t, waiting, "503 too many new OIDC tokens")
+			require.Equal(t, 0, time.Since(startTime))
+		}
+		flood.Wait()
 	})
 }
 
