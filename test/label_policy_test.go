@@ -250,6 +250,7 @@ func TestEndpointsThatCannotBeRestrictedRefuse(t *testing.T) {
 	for _, parameter := range []string{"label_policy=[]", "label_policy=null", `label_policy=["{team=~\".+\"}"]`} {
 		requireEqual(t, []string{"red"}, anonymous.withToken(token).queryLines(`{team=~".+"}`, parameter))
 	}
+	withHeader.get("query_range", `query={team=~".+"}`).requireStatus(http.StatusOK, `"totalBytesProcessed":0,`, `"totalLinesProcessed":0,`)
 	requireEqual(t, nil, anonymous.withToken(token).withLabelPolicy("acme", `{team="blue"}`).queryLines(`{team=~".+"}`))
 	anonymous.withLabelPolicy("other", `{team="red"}`).get("labels").requireStatus(http.StatusForbidden, `no policy for tenant "acme"`)
 	anonymous.withLabelPolicy("acme", `{team=red}`).get("labels").requireStatus(http.StatusBadRequest, "expected a stream selector")

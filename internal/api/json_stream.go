@@ -13,6 +13,9 @@ type jsonStream struct {
 	output io.Writer
 	// warning is empty unless the answer is partial.
 	warning string
+	// isRestricted is set under a label policy. The work of a search shows whether its text occurs in the blocks that
+	// the permitted streams share with others, so the response omits it.
+	isRestricted bool
 }
 
 func (s *jsonStream) flush() {

@@ -63,6 +63,7 @@ func streamResponse(writer http.ResponseWriter, request *http.Request, write fun
 	storage := responseBuffers.Get().(*[2 * responseChunkBytes]byte)
 	defer responseBuffers.Put(storage)
 	stream := &jsonStream{buffer: storage[:0], output: writer, warning: quorum.GetGaps(request.Context()).Describe()}
+	stream.isRestricted = request.Form.Has(policyParameter)
 	if stream.warning != "" {
 		header.Set(partialHeader, stream.warning)
 		header.Set("Cache-Control", "no-store")

@@ -244,6 +244,9 @@ func appendSeconds(dst []byte, nanoseconds int64) []byte {
 
 // finishResult writes the stats member and closes the response.
 func (s *jsonStream) finishResult(statistics wire.Statistics, returnedCount int) {
+	if s.isRestricted {
+		statistics = wire.Statistics{ExecutionTime: statistics.ExecutionTime, QueueTime: statistics.QueueTime}
+	}
 	seconds := max(statistics.ExecutionTime, time.Microsecond).Seconds()
 	s.buffer = fmt.Appendf(s.buffer, `,"stats":{"summary":{"bytesProcessedPerSecond":%.0f,"linesProcessedPerSecond":%.0f,`+
 		`"totalBytesProcessed":%d,"totalLinesProcessed":%d,"totalEntriesReturned":%d,"execTime":%.6f,"queueTime":%.6f},`+

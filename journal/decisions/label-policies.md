@@ -39,6 +39,11 @@ absent from the key by which equal queries are shared; both would fail open. The
 itself was the first idea, but volumes group by the selector's label names, and `format_query` returns the text. For a like reason,
 `absent_over_time` gets the added equalities as regular expressions, since it returns equalities as labels.
 
+## Statistics
+
+A block that cannot have a searched word is skipped, so the scanned bytes can show whether a hidden stream of the same block has that word. This was
+found by reading the code, after the comparison test had passed: it omits `stats`. Restricted responses now report no scan. The duration remains a weaker signal.
+
 ## What is refused
 
 Rules, alerts, usage and delete requests belong to the whole tenant, so they answer 403. Restricting rules would need an owner and a policy

@@ -60,7 +60,9 @@ function showZoomableChart({ api, navigate }, chart) {
 }
 
 function formatStatistics({ summary }) {
-  return `${formatBytes(summary.totalBytesProcessed)} scanned in ${formatNumber(Math.ceil(summary.execTime * 1000))} ms`;
+  const duration = `${formatNumber(Math.ceil(summary.execTime * 1000))} ms`;
+  // A response under a label policy reports no bytes.
+  return summary.totalBytesProcessed ? `${formatBytes(summary.totalBytesProcessed)} scanned in ${duration}` : duration;
 }
 
 function showMetricResult(search, { result, stats }, steps) {
