@@ -76,7 +76,7 @@ func (m *Manifest) AdoptUnlistedObjects(ctx context.Context, includesClosed bool
 		return nil, err
 	}
 	transaction := &Transaction{Manifest: manifest}
-	origins := slices.SortedFunc(maps.Keys(unlisted), compareObjectIDs)
+	origins := slices.SortedFunc(maps.Keys(unlisted), CompareObjectIDs)
 	copies, corrupt := make([][]Object, len(origins)), make([][]string, len(origins))
 	err = m.store.environment.RunUntilError(ctx, len(origins), maxParallelPageReads, func(ctx context.Context, index int) error {
 		target := origins[index]

@@ -74,6 +74,9 @@ func (m *Manifest) uncheckConflicts(ctx context.Context, change Change, probedVe
 // listUnprobedObjects returns the objects in the time range of change's checked ones that have entries which became
 // checked after probedVersion.
 func (m *Manifest) listUnprobedObjects(ctx context.Context, change Change, probedVersion uint64) ([]Object, error) {
+	if change.IsValidated {
+		return nil, nil
+	}
 	timeRange := model.EmptyTimeRange
 	for index := range change.Add {
 		if change.Add[index].IsChecked {

@@ -125,7 +125,8 @@ type ObjectID struct {
 	Sequence uint64
 }
 
-func compareObjectIDs(a, b ObjectID) int {
+// CompareObjectIDs is the order of the objects of a manifest that end at the same time.
+func CompareObjectIDs(a, b ObjectID) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), bytes.Compare(a.Writer[:], b.Writer[:]),
 		cmp.Compare(a.Sequence, b.Sequence))
 }

@@ -140,7 +140,7 @@ func compareSortKeys(a, b sortKey) int {
 	if a.MaxTime != b.MaxTime {
 		return cmp.Compare(a.MaxTime, b.MaxTime)
 	}
-	return compareObjectIDs(a.ID, b.ID)
+	return CompareObjectIDs(a.ID, b.ID)
 }
 
 func compareObjects(a, b Object) int { return compareSortKeys(a.getSortKey(), b.getSortKey()) }

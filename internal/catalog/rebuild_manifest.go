@@ -154,7 +154,7 @@ func (r *manifestRebuild) collectObjects(ctx context.Context, stored []Object, l
 			sourcesByTarget[target] = append(sourcesByTarget[target], object)
 		}
 	}
-	targets := slices.DeleteFunc(slices.SortedFunc(maps.Keys(sourcesByTarget), compareObjectIDs), func(id ObjectID) bool { return isListed[id] })
+	targets := slices.DeleteFunc(slices.SortedFunc(maps.Keys(sourcesByTarget), CompareObjectIDs), func(id ObjectID) bool { return isListed[id] })
 	copies := make([][]Object, len(targets))
 	err := r.store.environment.RunUntilError(ctx, len(targets), maxParallelPageReads, func(ctx context.Context, index int) error {
 		for _, object := range sourcesByTarget[targets[index]] {
@@ -213,7 +213,7 @@ func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, obj
 			return err
 		}
 		var added, removed, missing []Object
-		for _, id := range slices.SortedFunc(maps.Keys(current), compareObjectIDs) {
+		for _, id := range slices.SortedFunc(maps.Keys(current), CompareObjectIDs) {
 			if _, wasLive := live[id]; !wasLive {
 				added = append(added, r.store.resetObject(current[id]))
 			} else if !isStored[id] {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
@@ -164,6 +165,7 @@ func (c *Catalog) getRootCopy(ctx context.Context, tenant string, requirement Re
 		fetched := c.newCachedRoot()
 		err := c.peers.ReadCopy(ctx, tenant, key, func(data []byte) (err error) {
 			fetched.snapshot.Value, fetched.snapshot.Version, err = rootCodec.Decode(data)
+			fetched.snapshot.Hash = document.HashData(data)
 			if err == nil && fetched.snapshot.Version < requirement.MinVersion {
 				return fmt.Errorf("copy %s has version %d, expected at least %d", key, fetched.snapshot.Version, requirement.MinVersion)
 			}

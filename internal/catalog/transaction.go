@@ -32,6 +32,7 @@ type Transaction struct {
 	epochLead uint64
 	// unchecked holds the objects that the last attempt of Commit added without their IsChecked.
 	unchecked []Object
+	committed *Manifest
 }
 
 // Begin starts a transaction. It creates the manifest if there is none, so that garbage collection finds the tenant
@@ -140,6 +141,8 @@ type Change struct {
 	Sources []Source
 	// HasOnlyNewSources refuses the change if the root lists any of Sources, and not only if it lists all.
 	HasOnlyNewSources bool
+	// IsValidated means that the flags of Add hold only for the transaction's root. On any other, Commit returns ErrRootChanged.
+	IsValidated bool
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
 	// CheckPrecondition, if not nil, is called after each read of the root that the commit may replace. Its error ends
@@ -180,6 +183,9 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 				return nil, err
 			}
 		}
+		if change.IsValidated && !current.HasSameRoot(t.Manifest) {
+			return nil, ErrRootChanged
+		}
 		attemptedBase = current
 		attemptCount++
 		safeChange := change
@@ -199,6 +205,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	if err != nil {
 		return nil, fmt.Errorf("commit to the manifest of tenant %q: %w", t.tenant, err)
 	}
+	t.committed = committed
 	committed.announceCommit(ctx, change, manifestEpoch)
 	for index := range change.Remove {
 		obsoleteKeys = append(obsoleteKeys, change.Remove[index].Key())

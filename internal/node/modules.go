@@ -16,6 +16,7 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.propagation.RegisterMethods, Run: s.propagation.Run},
 		{Run: func(ctx context.Context) error { return s.tenants.Run(ctx, s) }},
 		{RegisterMethods: s.registerCompactorMethods, Run: s.compactor.Run},
+		{RegisterMethods: s.tables.RegisterMethods, Run: s.tables.Run},
 		{RegisterMethods: s.registerProbeObjectMethod},
 		{RegisterMethods: s.registerOnboardingMethods},
 		{RegisterMethods: s.registerQueryControlMethods, RegisterRoutes: s.registerQueryControlRoutes},

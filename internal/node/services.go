@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/query/admission"
 	"ringlog/internal/query/control"
 	"ringlog/internal/query/diskcache"
+	"ringlog/internal/query/placement"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/recent"
 	"ringlog/internal/query/tail"
@@ -36,6 +37,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/erasure"
+	"ringlog/internal/storage/table"
 	"ringlog/internal/tenant"
 	"ringlog/internal/tenant/propagation"
 	"ringlog/internal/transport"
@@ -82,6 +84,8 @@ type services struct {
 	propagation  *propagation.Service
 	catalog      *catalog.Catalog
 	compactor    *compactor.Compactor
+	selector     *placement.Selector
+	tables       *table.Service
 	distributor  *distributor.Distributor
 	diskCache    *diskcache.Cache // Nil if its directory cannot be created.
 	recent       *recent.Service
@@ -265,6 +269,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	})
 	s.usage = s.newUsageService(n.config.DataDirectory)
 	s.compactor = n.newCompactor(s)
+	s.selector, s.tables = s.newSelector(), n.newTables(s)
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,
 		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors, Versions: s.versions, Registerer: n.registry,

@@ -58,31 +58,34 @@ func checkRandomWorlds(t *testing.T, seedCount uint64, check func(w *metricWorld
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			w := newMetricWorld(t, seed, nil, options...)
-			streamCount, checkedPercent := choose(w.random, 1, 2, 40), choose(w.random, 0, 70, 100)
-			unit := choose(w.random, time.Nanosecond, 100*time.Millisecond, 10*time.Second, time.Hour)
-			cellBytes := choose[int64](w.random, 10<<10, 100<<10, 10<<20)
-			for _, node := range w.queriers {
-				node.Metrics.CellBytes = cellBytes
-			}
-			for index := range 100 {
-				offset := time.Duration(index) * 600 * time.Millisecond
-				partitions := w.random.Perm(partitionCount)[:choose(w.random, 1, 1, 1, 1, 2)]
-				switch kind := w.random.IntN(6); {
-				case kind == 0 && index > 0:
-					w.sendPush(choose(w.random, w.pushes...), partitions...)
-				case kind == 1:
-					w.sendPush(w.generatePush(streamCount, time.Duration(w.random.Int64N(int64(offset)+1)), unit), partitions...)
-				default:
-					w.sendPush(w.generatePush(streamCount, offset, unit), partitions...)
-				}
-				if move := w.chooseMove(checkedPercent); index >= 60 {
-					check(w, t, choose(w.random, nil, move))
-				} else if w.random.IntN(4) == 0 {
-					move()
-				}
-			}
+			newMetricWorld(t, seed, nil, options...).runRandomHistory(t, check)
 		})
+	}
+}
+
+func (w *metricWorld) runRandomHistory(t *testing.T, check func(w *metricWorld, t *testing.T, move func())) {
+	streamCount, checkedPercent := choose(w.random, 1, 2, 40), choose(w.random, 0, 70, 100)
+	unit := choose(w.random, time.Nanosecond, 100*time.Millisecond, 10*time.Second, time.Hour)
+	cellBytes := choose[int64](w.random, 10<<10, 100<<10, 10<<20)
+	for _, node := range w.queriers {
+		node.Metrics.CellBytes = cellBytes
+	}
+	for index := range 100 {
+		offset := time.Duration(index) * 600 * time.Millisecond
+		partitions := w.random.Perm(partitionCount)[:choose(w.random, 1, 1, 1, 1, 2)]
+		switch kind := w.random.IntN(6); {
+		case kind == 0 && index > 0:
+			w.sendPush(choose(w.random, w.pushes...), partitions...)
+		case kind == 1:
+			w.sendPush(w.generatePush(streamCount, time.Duration(w.random.Int64N(int64(offset)+1)), unit), partitions...)
+		default:
+			w.sendPush(w.generatePush(streamCount, offset, unit), partitions...)
+		}
+		if move := w.chooseMove(checkedPercent); index >= 60 {
+			check(w, t, choose(w.random, nil, move))
+		} else if w.random.IntN(4) == 0 {
+			move()
+		}
 	}
 }
 
@@ -105,6 +108,11 @@ func (w *metricWorld) checkRandomAggregation(t *testing.T, move func(), formats 
 // newPublishedWorld returns a world with one stream, whose entries of 100 seconds are in 10 checked runs.
 func newPublishedWorld(t *testing.T) *metricWorld {
 	w := newMetricWorld(t, 1, nil)
+	w.publishHundredSeconds()
+	return w
+}
+
+func (w *metricWorld) publishHundredSeconds() {
 	for index := range 100 {
 		w.sendPush(w.generatePush(1, time.Duration(index)*time.Second, time.Nanosecond), 0)
 		if index%10 == 9 {
@@ -112,7 +120,6 @@ func newPublishedWorld(t *testing.T) *metricWorld {
 			w.publishRun(0, roundLayout)
 		}
 	}
-	return w
 }
 
 func TestT7CopyOfCheckedEntryCountsOnce(t *testing.T) {

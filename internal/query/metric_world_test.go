@@ -222,12 +222,14 @@ func (c *testCluster) uploadRun(transaction *catalog.Transaction, entries []mode
 func (w *metricWorld) checkQuery(t *testing.T, text string, steps logql.Steps) wire.Statistics {
 	t.Helper()
 	request := metrics.Request{Tenant: testTenant, Query: mustSucceed(logql.Parse(text)), Steps: steps}
+	exclusions := mustSucceed(logql.CompileDeletions(w.getDeletions(testTenant)))
 	var partials []*logql.Partial
 	for _, leaf := range request.Query.Metric.Leaves() {
 		partial := leaf.NewPartial(steps, logql.Limits{})
 		for _, key := range slices.Sorted(maps.Keys(w.streams)) {
 			if slices.SortFunc(w.streams[key], compareEntries); leaf.Pipeline.Selector().Matches(model.StreamKey(key)) {
-				mustSucceed(0, partial.Add(model.Run{Key: model.StreamKey(key), Entries: w.streams[key]}))
+				kept := slices.DeleteFunc(slices.Clone(w.streams[key]), func(entry model.Entry) bool { return exclusions.Contains(model.StreamKey(key), &entry) })
+				mustSucceed(0, partial.Add(model.Run{Key: model.StreamKey(key), Entries: kept}))
 			}
 		}
 		partials = append(partials, partial)

@@ -30,6 +30,7 @@ import (
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/ring"
+	"ringlog/internal/storage/table"
 	"ringlog/internal/transport"
 	"ringlog/internal/version"
 )
@@ -41,6 +42,9 @@ type Config struct {
 	Records   worker.RecordReader
 	Bucket    *bucket.Sharded
 	DiskCache *diskcache.Cache
+	// Tables and UsesTables are those of metrics.Config.
+	Tables     *table.Service
+	UsesTables func() bool
 	// MaxSeries bounds the series of a metric query. The default is metrics.DefaultMaxSeries.
 	MaxSeries int
 	// MinReadHedgeDelay is that of worker.Config.
@@ -79,6 +83,7 @@ func New(config Config) *Services {
 	metricsConfig := metrics.Config{
 		MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache, NewSum: labels.NewSum,
 	}
+	metricsConfig.Tables, metricsConfig.UsesTables, metricsConfig.Registerer = config.Tables, config.UsesTables, config.Registerer
 	metrics.RegisterProcedures(taskRunner, metricsConfig)
 	coordinator := plan.NewCoordinator(config.Config)
 	metricService := metrics.NewService(coordinator, metricsConfig)

@@ -38,6 +38,8 @@ const (
 	ProcedureCollectLabels = 440
 	ProcedureScanMetrics   = 460
 	ProcedureProbeMetrics  = 461
+	// ProcedureCountThroughTables needs cluster version 3.
+	ProcedureCountThroughTables = 462
 )
 
 // MethodRenewQueryLease gives a node its share of the tenants' query limits, in query/admission.
@@ -110,6 +112,20 @@ var MethodReadClock = Method{ID: 700, Class: ClassControl}
 
 // MethodProbeLoad has no payloads. Package peer uses its round trip, and the load report of its reply.
 var MethodProbeLoad = Method{ID: 710, Class: ClassControl}
+
+// Methods of storage/table, from cluster version 3. Each message is in an envelope. Those to a table wrap the given types in a
+// tableRequest and a tableReply.
+var (
+	MethodClaimRows      = Method{ID: 750, Class: ClassBulk}    // claimRequest, a Kind for each row
+	MethodRenewClaims    = Method{ID: 751, Class: ClassControl} // slice IDs, none
+	MethodAddObjectRows  = Method{ID: 752, Class: ClassBulk}    // uploadRequest, none
+	MethodValidateSlices = Method{ID: 753, Class: ClassBulk}    // validationRequest, []finding
+	MethodBeginCount     = Method{ID: 754, Class: ClassQuery}   // countBeginRequest, countState
+	MethodAddCountRows   = Method{ID: 755, Class: ClassQuery}   // countRequest, a Kind for each row
+	MethodEndCount       = Method{ID: 756, Class: ClassQuery}   // the ID of a count, none
+	MethodGetObjectRows  = Method{ID: 757, Class: ClassBulk}    // objectRowsRequest, []objectRows; to a worker
+	MethodCommitSlice    = Method{ID: 758, Class: ClassBulk}    // commitRequest, commitReply; to the owner
+)
 
 // Methods of ruler.
 var (

@@ -116,7 +116,7 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggrega
 		return nil
 	})
 	group.Go(func() error {
-		return l.aggregateOverlay(groupContext, overlay{cell: scope, listed: listed, sources: l.omitBase(sources)})
+		return l.aggregateUncommitted(groupContext, overlay{cell: scope, listed: listed, sources: l.omitBase(sources)})
 	})
 	return group.Wait()
 }

@@ -9,4 +9,5 @@ import (
 func TestMessageEncodings(t *testing.T) {
 	wiretest.RequireGoldenMessages(t, scanProcedure)
 	wiretest.RequireGoldenMessages(t, probeProcedure)
+	wiretest.RequireGoldenMessages(t, tableProcedure)
 }

@@ -12,6 +12,8 @@
 //     and those of the base that a probe finds. Equal digests make a copy.
 //  3. The workers of the overlay aggregate its duplicates, which the coordinator subtracts.
 //
+// A large tenant's tables replace steps 2 and 3 for its last minutes (table_count.go).
+//
 // No subtraction restores a first or last sample, or a counter's order. Those functions have no base and aggregate nothing in step 1. Their step 3
 // aggregates everything but the duplicates.
 //
@@ -31,6 +33,9 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"ringlog/internal/logql"
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
@@ -41,6 +46,7 @@ import (
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/table"
 )
 
 // DefaultMaxSeries is the default of Config.MaxSeries.
@@ -62,6 +68,10 @@ type Config struct {
 	DiskCache *diskcache.Cache
 	// NewSum serves the tasks of ComputeSum.
 	NewSum SumFactory
+	// Tables serves the counts of large tenants while UsesTables returns true. Without UsesTables, it may be nil.
+	Tables     *table.Service
+	UsesTables func() bool
+	Registerer prometheus.Registerer
 }
 
 func (c Config) getLimits(checkpoint func() error) logql.Limits {
@@ -95,13 +105,17 @@ type Service struct {
 	coordinator *plan.Coordinator
 	config      Config
 	// CellBytes is maxCellBytes, or less on a small node. No result depends on it, so tests lower it.
-	CellBytes int64
+	CellBytes   int64
+	tableCounts *prometheus.CounterVec
 }
 
 // NewService returns a service whose queries run on coordinator.
 func NewService(coordinator *plan.Coordinator, config Config) *Service {
 	cellBytes := min(config.Memory.GetMaxBytes(memory.Aggregate)/(4*maxConcurrentCells), maxCellBytes)
-	return &Service{coordinator: coordinator, config: config, CellBytes: cellBytes}
+	tableCounts := promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "ringlog_querier_table_counts_total", Help: "Counts that asked the tables for copies, by result: answered, refused or stale.",
+	}, []string{"result"})
+	return &Service{coordinator: coordinator, config: config, CellBytes: cellBytes, tableCounts: tableCounts}
 }
 
 // QueryMetric evaluates a metric query at each step of the request.

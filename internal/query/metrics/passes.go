@@ -7,6 +7,7 @@ import (
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/query/worker"
 )
 
 // getPassBytes returns the size of the series of one pass, which a task and a query can each reserve without a long wait.
@@ -62,10 +63,9 @@ func (s *Service) evaluateInPasses(ctx context.Context, query *plan.Query, reque
 }
 
 // newPartial returns the empty result of the task.
-func (s *scanTask) newPartial(leaf *logql.Leaf, config Config, checkpoint func() error) *logql.Partial {
-	name := &s.parameters.Leaf
+func newTaskPartial(task *worker.Task, name *leafName, leaf *logql.Leaf, config Config, checkpoint func() error) *logql.Partial {
 	limits := config.getLeafLimits(name, checkpoint)
-	limits.ReserveLabels = s.task.ReserveLabels
+	limits.ReserveLabels = task.ReserveLabels
 	partial := leaf.NewPartial(name.Steps, limits)
 	partial.SetFilters(name.Filters)
 	return partial

@@ -128,6 +128,9 @@ func RegisterProcedures(w *worker.Worker, config Config) {
 		defer func() { task.Sections = sections }()
 		return s.buildResult(s.scanSources(ctx, config))
 	})
+	worker.Handle(w, tableProcedure, func(ctx context.Context, task *worker.Task, parameters *tableParameters) (tableResult, error) {
+		return runTableTask(ctx, task, parameters, config)
+	})
 	worker.Handle(w, probeProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
 		p := &probeTask{resultBuilder: resultBuilder{task: task, parameters: parameters, blockOrigins: blockOrigins}, cache: config.DiskCache}
 		return p.buildResult(p.probeSections(ctx))

@@ -77,7 +77,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 		s.partial, options, err = config.NewSum(ctx, s.task, parameters.Sum, cell)
 	} else if leaf, err = parameters.Leaf.parseLeaf(); err == nil {
 		s.dependsOnOrder, s.filtersByLevel = leaf.DependsOnOrder(), leaf.Pipeline.FiltersByLevel()
-		s.leafPartial = s.newPartial(leaf, config, checkpoint)
+		s.leafPartial = newTaskPartial(s.task, &parameters.Leaf, leaf, config, checkpoint)
 		s.partial, options = s.leafPartial, leaf.NewScanOptions(cell.Keys, cell.TimeRange)
 	}
 	if err != nil {
@@ -113,7 +113,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	if err != nil || leaf == nil {
 		return options, err
 	}
-	return options, s.mergeCachedAggregates(s.newPartial(leaf, config, checkpoint))
+	return options, s.mergeCachedAggregates(newTaskPartial(s.task, &parameters.Leaf, leaf, config, checkpoint))
 }
 
 func (s *scanTask) decodeCandidates() error {

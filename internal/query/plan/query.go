@@ -117,6 +117,9 @@ func getRestartBytes(manager *memory.Manager, size int64) int64 {
 	return restartHeadroom * size
 }
 
+// GetTenant returns the tenant whose data the query reads.
+func (q *Query) GetTenant() string { return q.tenant }
+
 // GetMaxResultBytes returns the size above which ReserveResult refuses the query.
 func (q *Query) GetMaxResultBytes() int64 { return wire.GetMaxResultBytes(q.coordinator.config.Memory) }
 

@@ -52,6 +52,9 @@ type Snapshot struct {
 	manifest *catalog.Manifest
 }
 
+// GetManifest returns the manifest from which the objects of s come, or nil if it needs none.
+func (s *Snapshot) GetManifest() *catalog.Manifest { return s.manifest }
+
 // isPublished reports whether the manifest of s has the entries of a record or a level-0 object.
 func (s *Snapshot) isPublished(partition model.PartitionID, id model.ID) bool {
 	return s.manifest != nil && s.manifest.GetSourceIDs(partition).Contains(id)

@@ -61,7 +61,7 @@ func (v *View) Run(work func() error) error {
 // TrackSources is Reader.TrackSources for the work of Run, within the view's time range. It ignores request.List.
 func (v *View) TrackSources(ctx context.Context, request Request) (*Tracker, error) {
 	whole := v.current
-	sources := &Snapshot{TimeRange: request.TimeRange, Ring: whole.Ring, Sections: map[string]*Section{}}
+	sources := &Snapshot{TimeRange: request.TimeRange, Ring: whole.Ring, Sections: map[string]*Section{}, manifest: whole.manifest}
 	tracker := &Tracker{reader: v.tracker.reader, request: request, view: v, latest: sources}
 	if request.TimeRange.IsEmpty() {
 		return tracker, nil

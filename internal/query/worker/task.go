@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/table"
 )
 
 const (
@@ -58,6 +59,7 @@ type Task struct {
 	hasSeenCorruption bool
 	// overflow is nil unless the result is oversized.
 	overflow *memory.Overflow
+	hasher   table.Hasher
 
 	scanned                     wire.Statistics
 	bucketRequests, bucketBytes atomic.Int64

@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/query/wire"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
+	"ringlog/internal/storage/table"
 	"ringlog/internal/transport"
 )
 
@@ -58,6 +59,7 @@ type Worker struct {
 	sketches    *memory.Cache[block.SketchKey, *shred.Sketch]
 	bitmaps     *memory.Cache[block.BitmapKey, block.Bitmap]
 	records     transientCache[recordKey, *block.SharedRecord]
+	digests     transientCache[digestsKey, []table.Digest]
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
@@ -74,6 +76,7 @@ func New(config Config) *Worker {
 		sketches:       memory.NewCache[block.SketchKey, *shred.Sketch](config.Memory),
 		sketchLists:    memory.NewCache[indexKey, *block.SketchList](config.Memory),
 		records:        newTransientCache[recordKey, *block.SharedRecord](config.Memory),
+		digests:        newTransientCache[digestsKey, []table.Digest](config.Memory),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
 		bucketRequests: newCounter("bucket_requests_total", "Range reads that no cache answered."),

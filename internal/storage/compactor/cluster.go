@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
+	"ringlog/internal/query/placement"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 )
@@ -54,9 +55,6 @@ const (
 	bucketProbeETag     = "00000000000000000000000000000000"
 	bucketProbeInterval = 10 * time.Second
 )
-
-// formatTenantJob returns the job of retention, compaction and garbage collection of a tenant.
-func formatTenantJob(tenant string) string { return "tenant/0/" + tenant }
 
 // listReachableOwners returns the reachable ones of the first count owners of job, without outliers, or else this node.
 func (c *Compactor) listReachableOwners(job string, count int) (owners []model.NodeID) {
@@ -129,7 +127,7 @@ func (s ownerSelector) shouldRunJob(ctx context.Context, job string) bool {
 
 // listWorkers returns at least one and at most count nodes for work on tenant. The first one is its owner.
 func (c *Compactor) listWorkers(tenant string, count int) []model.NodeID {
-	owners := c.listReachableOwners(formatTenantJob(tenant), max(count, maxOwnerCandidates))
+	owners := c.listReachableOwners(placement.FormatTenantJob(tenant), max(count, maxOwnerCandidates))
 	return owners[:min(count, len(owners))]
 }
 
@@ -204,7 +202,7 @@ func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) 
 		selector.isResponsive[c.config.NodeID] = c.probeBucket(ctx) == nil
 		for _, tenant := range tenants {
 			// An owner that does not respond to this node keeps its tenants too, since the next owner may reach it.
-			for _, node := range selector.cutAtResponsiveNode(ctx, c.config.Cluster.GetOwners(formatTenantJob(tenant), maxBackgroundOwners)) {
+			for _, node := range selector.cutAtResponsiveNode(ctx, c.config.Cluster.GetOwners(placement.FormatTenantJob(tenant), maxBackgroundOwners)) {
 				index.tenantsByOwner[node] = append(index.tenantsByOwner[node], tenant)
 			}
 		}
@@ -222,5 +220,5 @@ func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []string, err
 		tenants, err = c.store.ListTenants(ctx)
 	}
 	selector := c.newOwnerSelector()
-	return slices.DeleteFunc(tenants, func(tenant string) bool { return !selector.shouldRunJob(ctx, formatTenantJob(tenant)) }), err
+	return slices.DeleteFunc(tenants, func(tenant string) bool { return !selector.shouldRunJob(ctx, placement.FormatTenantJob(tenant)) }), err
 }

@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
+	"ringlog/internal/query/placement"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
@@ -109,7 +110,7 @@ func (c *Compactor) dropNotices(ctx context.Context, hasUnpublishedObjects bool)
 func (c *Compactor) delegateTenants(ctx context.Context, task Task) (remaining []string) {
 	tasks := map[model.NodeID]Task{}
 	for _, tenant := range task.Tenants {
-		owner := c.getReachableOwner(formatTenantJob(tenant))
+		owner := c.getReachableOwner(placement.FormatTenantJob(tenant))
 		tasks[owner] = Task{Tenants: append(tasks[owner].Tenants, tenant), DeletionDelay: task.DeletionDelay, RequestTime: task.RequestTime}
 	}
 	for _, failedOwner := range c.delegateTasks(ctx, tasks) {

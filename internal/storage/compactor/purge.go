@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/placement"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/purge"
 )
@@ -25,7 +26,7 @@ func (c *Compactor) IsErasureOwner(ctx context.Context) bool {
 
 // GetTenantOwner returns the node that should rewrite the objects of tenant.
 func (c *Compactor) GetTenantOwner(tenant string) model.NodeID {
-	return c.getReachableOwner(formatTenantJob(tenant))
+	return c.getReachableOwner(placement.FormatTenantJob(tenant))
 }
 
 // PurgeTenant is purge.Purger.PurgeTenant, while this node runs no compaction of the tenant.

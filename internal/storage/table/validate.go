@@ -1,0 +1,216 @@
+package table
+
+import (
+	"slices"
+	"time"
+)
+
+// verdict says what becomes of a submitted slice. Of several verdicts about one slice, the highest applies.
+type verdict uint8
+
+const (
+	// verdictValid permits the commit. As the owner's reply, it means that the slice is committed.
+	verdictValid verdict = iota
+	// verdictWaiting means that another claim, which is not ready for its commit, holds an entry of a spare object.
+	verdictWaiting
+	// verdictRejected means that the objects are not committed, and that the flusher must claim its rows again.
+	verdictRejected
+	// verdictExpired is verdictRejected because the horizon has passed one of the rows.
+	verdictExpired
+	// verdictWriteAgain means that the objects can never be submitted again.
+	verdictWriteAgain
+)
+
+// sliceObjects is the objects of a slice that need a validation.
+type sliceObjects struct {
+	_              struct{} `cbor:",toarray"`
+	SliceID        uint64
+	Checked, Spare []object
+}
+
+// finding is the result of the validation of one slice in one range. Its lists hold indexes of slices in the request.
+type finding struct {
+	_       struct{} `cbor:",toarray"`
+	Verdict verdict
+	// Conflicts holds the slices whose checked objects share an entry with those of this slice.
+	Conflicts []int
+	// Dependencies holds slices whose checked objects have the entries that the root lacks of the spare objects.
+	Dependencies []int
+}
+
+func addIndex(indexes *[]int, index int) {
+	if !slices.Contains(*indexes, index) {
+		*indexes = append(*indexes, index)
+	}
+}
+
+// validation compares a group of slices with one root, and with each other. Its methods require the table's read lock.
+type validation struct {
+	*Table
+	root      *root
+	minSecond int64
+	// sliceIndexes has the holders of the group's checked objects.
+	sliceIndexes map[*holder]int
+	isInGroup    map[uint64]bool
+}
+
+// validateSlices returns a finding for each slice of group.
+func (t *Table) validateSlices(name rootName, group []sliceObjects, now time.Time) ([]finding, error) {
+	v := validation{Table: t, sliceIndexes: map[*holder]int{}, isInGroup: map[uint64]bool{}}
+	// holders has the checked objects of each slice, and then its spare ones.
+	holders := make([][]*holder, len(group))
+	t.mutex.Lock()
+	for index, member := range group {
+		v.isInGroup[member.SliceID] = true
+		for position, described := range slices.Concat(member.Checked, member.Spare) {
+			holders[index] = append(holders[index], t.ensureHolder(&described, now))
+			if position < len(member.Checked) {
+				v.sliceIndexes[holders[index][position]] = index
+			}
+		}
+	}
+	t.mutex.Unlock()
+
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if v.root = t.findRoot(name); v.root == nil {
+		return nil, errUnknownRoot
+	}
+	if err := v.checkRows(slices.Concat(holders...)); err != nil {
+		return nil, err
+	}
+	findings := make([]finding, len(group))
+	for index := range group {
+		for _, h := range holders[index] {
+			v.validateObject(h, index, &findings[index])
+		}
+	}
+	return findings, nil
+}
+
+// checkRows sets v.minSecond if the table has the rows of holders, and of the root's objects in their seconds.
+func (v *validation) checkRows(holders []*holder) (err error) {
+	var missing []missingObject
+	seconds := noSeconds
+	for _, h := range holders {
+		_, isChecked := v.sliceIndexes[h]
+		switch rows := h.rows.Load(); {
+		case h.isUnreadable:
+		case h.isDropped || rows == nil || isChecked && !h.isIndexed.Load():
+			missing = append(missing, missingObject{h.object, getRowUse(!isChecked)})
+		default:
+			seconds = seconds.addBatch(*rows)
+		}
+	}
+	if missing != nil {
+		return &missingRowsError{missing}
+	}
+	v.minSecond, err = v.checkCoverage(v.root, seconds)
+	return err
+}
+
+func (v *validation) validateObject(h *holder, sliceIndex int, result *finding) {
+	if h.isUnreadable || v.root.listsHolder(h) {
+		result.Verdict = verdictWriteAgain
+		return
+	}
+	_, isChecked := v.sliceIndexes[h]
+	for _, group := range *h.rows.Load() {
+		if group.Second < v.minSecond {
+			result.Verdict = max(result.Verdict, verdictExpired)
+			return
+		}
+		set := v.lockSet(v.seconds, group, false)
+		if set == nil {
+			// A checked object has put its own rows in the set, so this one is spare, and has no holder.
+			result.Verdict = max(result.Verdict, verdictRejected)
+			return
+		}
+		for index := 0; index < group.countRows() && result.Verdict < verdictRejected; index++ {
+			if isChecked {
+				v.validateCheckedRow(set, group, index, h, result)
+			} else {
+				v.validateSpareRow(set, group, index, result)
+			}
+		}
+		set.mutex.Unlock()
+	}
+	if slices.Contains(result.Conflicts, sliceIndex) {
+		result.Verdict = verdictWriteAgain
+	}
+}
+
+// validateCheckedRow enforces I13 for a row of own.
+func (v *validation) validateCheckedRow(set *rowSet, group rowGroup, index int, own *holder, result *finding) {
+	digest, _ := group.getRow(index)
+	set.visitSlots(digest, func(found *slot) {
+		other := set.holders[found.getValue()]
+		if other == own {
+			return
+		}
+		if v.root.listsHolder(other) {
+			result.Verdict = verdictRejected
+		} else if otherIndex, isMember := v.sliceIndexes[other]; isMember {
+			addIndex(&result.Conflicts, otherIndex)
+		}
+	})
+}
+
+// validateSpareRow enforces I14. The holder needs the same level, since a count omits the spare copy.
+func (v *validation) validateSpareRow(set *rowSet, group rowGroup, index int, result *finding) {
+	digest, level := group.getRow(index)
+	isInRoot, isClaimed, holderIndex := false, false, -1
+	set.visitSlots(digest, func(found *slot) {
+		other := set.holders[found.getValue()]
+		switch otherIndex, isMember := v.sliceIndexes[other]; {
+		case found.getLevel() != level:
+		case v.root.listsHolder(other):
+			isInRoot = true
+		case isMember && (holderIndex < 0 || otherIndex < holderIndex):
+			holderIndex = otherIndex
+		case other.isClaimed() && !v.isInGroup[other.claim.sliceID]:
+			// The objects of a member show what it holds. A wait for its claim could last forever.
+			isClaimed = true
+		}
+	})
+	switch {
+	case isInRoot:
+	case holderIndex >= 0:
+		addIndex(&result.Dependencies, holderIndex)
+	case isClaimed:
+		result.Verdict = max(result.Verdict, verdictWaiting)
+	default:
+		result.Verdict = verdictRejected
+	}
+}
+
+// decideVerdicts combines the findings of all ranges about sliceCount slices. The valid slices can be committed together.
+//
+// Of two slices with a conflict, the later one is rejected. A slice is not better than those that it depends on. It is
+// also rejected with them, because a table that has lost its claim would give them the same advice again.
+func decideVerdicts(findingsByRange [][]finding, sliceCount int) []verdict {
+	verdicts := make([]verdict, sliceCount)
+	for index := range verdicts {
+		for _, findings := range findingsByRange {
+			verdicts[index] = max(verdicts[index], findings[index].Verdict)
+			for _, other := range findings[index].Conflicts {
+				if other < index && verdicts[other] < verdictRejected {
+					verdicts[index] = max(verdicts[index], verdictRejected)
+				}
+			}
+		}
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for _, findings := range findingsByRange {
+			for index := range verdicts {
+				for _, other := range findings[index].Dependencies {
+					if inherited := min(verdicts[other], verdictRejected); inherited > verdicts[index] {
+						verdicts[index], hasChanged = inherited, true
+					}
+				}
+			}
+		}
+	}
+	return verdicts
+}
