@@ -105,7 +105,7 @@ var isolationCases = map[string]isolationCase{
 }
 
 // tenantlessRoutes matches the routes of operators and the public ones.
-var tenantlessRoutes = regexp.MustCompile(` /(admin|debug)/|^GET /(metrics|ready|sign-in|\{\$\}|static/.*|services/collector/health.*|loki/api/v1/status/buildinfo)$`)
+var tenantlessRoutes = regexp.MustCompile(` /(admin|debug)/|^OPTIONS /services/collector|^GET /(metrics|ready|sign-in|\{\$\}|static/.*|services/collector/health.*|loki/api/v1/status/buildinfo)$`)
 
 type testToken struct{ ID, Credential string }
 

@@ -29,7 +29,7 @@ func newExportCommand() *cobra.Command {
 		Short: "Save lines with their timestamps, labels and metadata",
 		Long: `Export writes the lines of a log query to FILE as JSON Lines, oldest first, and compares their number with the server's count.
 --url may be any server with the Loki API. After an interruption, the same command continues FILE.partial. FILE may be - for
-standard output, which cannot be continued.`,
+standard output, which cannot be continued. A FILE that ends in .gz or .zst is compressed.`,
 		Example: `  ringlog export '{service_name!=""}' history.jsonl --since 30d --url http://loki:3100`,
 		Args:    cobra.ExactArgs(2),
 	}
@@ -75,8 +75,7 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Store the lines of an export",
 		Long: `Import pushes the rows that 'ringlog export' or 'ringlog query --output json' wrote, and compares them with the stored lines.
-FILE may be compressed, or - for standard input. Importing a file again stores nothing twice. Without --no-verify, the import
-stops before rows that the tenant's lines would give another order.`,
+FILE may be compressed, or - for standard input. Importing a file again stores nothing twice.`,
 		Example: "  ringlog import history.jsonl --tenant acme",
 		Args:    cobra.ExactArgs(1),
 	}

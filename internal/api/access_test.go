@@ -110,6 +110,7 @@ func TestEveryRouteChecksAccess(t *testing.T) {
 	publicRoutes := []string{
 		"GET /ready", signInPattern, "GET " + lokiPrefix + "/status/buildinfo", ui.PagePattern, ui.AssetPattern,
 		"GET " + splunkPrefix + "/health", "GET " + splunkPrefix + "/health/1.0",
+		"OPTIONS " + splunkPrefix, "OPTIONS " + splunkPrefix + "/event", "OPTIONS " + splunkPrefix + "/event/1.0",
 	}
 	handler := NewHandler(Config{Access: Access{IsLoopback: true, VerifyToken: verifyTestToken}, Registry: prometheus.NewRegistry()})
 	for _, route := range ListRoutes() {

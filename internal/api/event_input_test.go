@@ -95,3 +95,10 @@ func TestBulkResponseHasTheErrorFlagUnlessEachDocumentHasAnEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestSplunkAnswersTheConnectionCheckOfDocker(t *testing.T) {
+	response, _ := newInputFixture(t).sendRequest("OPTIONS /services/collector/event/1.0", "")
+	if response.Code != http.StatusOK || response.Header().Get("Access-Control-Allow-Origin") != "" {
+		t.Errorf("expected 200 without CORS, actual %d with %v", response.Code, response.Header())
+	}
+}

@@ -39,6 +39,11 @@ var errNoSplunkData = status.Errorf(status.InvalidArgument, "the body has no eve
 func (s *server) registerSplunkRoutes() {
 	for _, path := range []string{"", "/event", "/event/1.0"} {
 		s.handlePush("POST "+splunkPrefix+path, push.SplunkEvents.ParseHeaders, s.newSplunkHandler(push.SplunkEvents))
+		// Docker's logging driver starts no container unless this succeeds.
+		s.handlePublic("OPTIONS "+splunkPrefix+path, func(writer http.ResponseWriter, _ *http.Request) error {
+			writer.Header().Set("Allow", "OPTIONS, POST")
+			return nil
+		})
 	}
 	for _, version := range []string{"", "/1.0"} {
 		s.handlePush("POST "+splunkPrefix+"/raw"+version, push.SplunkRaw.ParseHeaders, s.newSplunkHandler(push.SplunkRaw))

@@ -19,9 +19,6 @@ import (
 // Any other document gets request.Nonce. All attempts of one request share that, and no resend does.
 func (b *builder) assignDocumentOrigins(request *Request, contentHash uint64) {
 	hasSequence := hasFractionalSequence(b.runs)
-	if contentHash == 0 {
-		contentHash = b.hashContent(0)
-	}
 	for _, run := range b.runs {
 		hasNanosecondClock := slices.ContainsFunc(run.Entries, func(entry model.Entry) bool {
 			return hasFraction(entry.Timestamp, time.Microsecond)
@@ -31,6 +28,9 @@ func (b *builder) assignDocumentOrigins(request *Request, contentHash uint64) {
 			switch {
 			case hasDocumentID(entry.Metadata), hasNanosecondClock && !isTimestampShared(run.Entries, index):
 			case hasSequence:
+				if contentHash == 0 {
+					contentHash = b.hashContent(0)
+				}
 				entry.Origin = contentHash
 			default:
 				entry.Origin = request.Nonce

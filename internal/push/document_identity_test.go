@@ -55,7 +55,7 @@ func TestI1DocumentWithAnIDBesideOthersIsStoredOnce(t *testing.T) {
 func TestI1BulkRequestFromThePreviousReleaseHasThatReleasesIdentity(t *testing.T) {
 	request := newBulkRequest(t, time.Microsecond)
 	checkEqual(t, []bool{false, true}, []bool{request.CanForward(2), request.CanForward(3)})
-	request.Mapping.SeparatesDocuments = false
+	request.Mapping.UsesCurrentRules = false
 	checkEqual(t, uint64(0), mustDecode(t, request)[0].Origin)
 }
 

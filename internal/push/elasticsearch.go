@@ -54,7 +54,7 @@ func (d *Decoder) decodeBulk(request *Request, message []byte) {
 			if !e.json.hasContent() {
 				continue
 			}
-			action = e.readBulkAction()
+			action = e.readBulkAction(request.usesCurrentRules())
 			if expectsDocument = action.kind != actionDelete; expectsDocument || e.err != nil {
 				continue
 			}
@@ -67,7 +67,7 @@ func (d *Decoder) decodeBulk(request *Request, message []byte) {
 	d.batch.Rejection.Items = viewString(items)
 }
 
-func (e *eventDecoder) readBulkAction() (action bulkAction) {
+func (e *eventDecoder) readBulkAction(ignoresFurtherMembers bool) (action bulkAction) {
 	s := e.json
 	s.expect('{')
 	start := s.offset
@@ -86,6 +86,11 @@ func (e *eventDecoder) readBulkAction() (action bulkAction) {
 		case documentIDName:
 			action.id = value
 		}
+	}
+	for ignoresFurtherMembers && s.consume(',') {
+		s.readString()
+		s.expect(':')
+		s.skipValue(1)
 	}
 	s.expect('}')
 	s.expectLineEnd()

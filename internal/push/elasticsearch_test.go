@@ -55,6 +55,12 @@ func TestInvalidBulkActionRejectsTheRequest(t *testing.T) {
 	requireInvalidPush(t, newRequest(ElasticsearchDocument, []byte(`{}{}`)), "expected the end of the body")
 }
 
+func TestBulkIgnoresMembersAfterAnAction(t *testing.T) {
+	request := newEventRequest(t, ElasticsearchBulk, "", `{"index":{"_index":"a"},"attempts":0, "b":{"c":[]}}`, testDocument)
+	checkEqual(t, []string{testDocument}, listLines(mustDecode(t, request)))
+	requireInvalidPush(t, newEventRequest(t, ElasticsearchBulk, "", `{"index":{},,}`, testDocument), "expected")
+}
+
 func TestI1DocumentIDsSurviveRebatching(t *testing.T) {
 	decodeDocuments := func(ids ...string) []outputEntry {
 		var lines []string

@@ -30,7 +30,7 @@ func (b *builder) buildRuns(request *Request, contentHash uint64) []model.Run {
 	case b.hasEntryIDs:
 	case b.isImport:
 		b.assignImportOrigins(request.KeyHash)
-	case request.Mapping != nil && request.Mapping.SeparatesDocuments && request.KeyHash == 0:
+	case request.usesCurrentRules() && request.Format != SplunkRaw && request.KeyHash == 0:
 		b.assignDocumentOrigins(request, contentHash)
 	default:
 		b.assignOrigins(request, contentHash)

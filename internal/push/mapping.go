@@ -28,12 +28,14 @@ type Mapping struct {
 	TimeField string `cbor:"4,keyasint,omitempty"`
 	// DefaultTimestamp, unless it is missingTimestamp, is that of the Splunk events that have no time.
 	DefaultTimestamp int64 `cbor:"5,keyasint,omitempty" since:"2"`
-	// SeparatesDocuments selects assignDocumentOrigins. It is set for the Elasticsearch formats, except in a push that
-	// a node of release 7bdf6f3e has forwarded, and may decode again.
-	SeparatesDocuments bool `cbor:"6,keyasint,omitempty" since:"3"`
+	// UsesCurrentRules selects assignDocumentOrigins, further members in an action line, and CR as a line ending of
+	// SplunkRaw. It is set for those formats, except in a push that a node of 7bdf6f3e has forwarded and may decode again.
+	UsesCurrentRules bool `cbor:"6,keyasint,omitempty" since:"3"`
 	// KeepsRejected applies keepRejected to a bulk request, for a client that cannot be told of a rejection.
 	KeepsRejected bool `cbor:"7,keyasint,omitempty" since:"3"`
 }
+
+func (r *Request) usesCurrentRules() bool { return r.Mapping != nil && r.Mapping.UsesCurrentRules }
 
 func (r *Request) getDefaultTimestamp() int64 {
 	if r.Mapping == nil {
@@ -59,7 +61,7 @@ func ParseMapping(format Format, index, rawQuery string) (mapping *Mapping, err 
 		return nil, status.Errorf(status.InvalidArgument, "the URL is not valid UTF-8")
 	}
 	mapping = &Mapping{Index: index, Labels: parameters["label"], TimeField: parameters.Get("time_field")}
-	mapping.SeparatesDocuments = format == ElasticsearchBulk || format == ElasticsearchDocument
+	mapping.UsesCurrentRules = format == ElasticsearchBulk || format == ElasticsearchDocument || format == SplunkRaw
 	for _, label := range mapping.Labels {
 		if name, _, hasValue := strings.Cut(label, "="); !hasValue || !model.IsValidLabelName(name) {
 			return nil, status.Errorf(status.InvalidArgument, "invalid parameter label=%.100q; expected NAME=VALUE, where NAME matches %s",

@@ -95,8 +95,15 @@ func (e *eventDecoder) decodeSplunkFields() {
 func (d *Decoder) decodeSplunkRaw(request *Request, message []byte) {
 	e := d.beginEvents(request, message, splunkLabelNames, nil)
 	var items []byte
-	for line := range bytes.Lines(e.json.data) {
-		line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
+	// As in `ringlog push`, CR alone ends a line only in a text without LF.
+	ending := []byte("\n")
+	if request.usesCurrentRules() && !bytes.Contains(e.json.data, ending) {
+		ending = []byte("\r")
+	}
+	for rest := e.json.data; len(rest) > 0; {
+		var line []byte
+		line, rest, _ = bytes.Cut(rest, ending)
+		line = bytes.TrimSuffix(line, []byte("\r"))
 		e.selectStream()
 		items = append(items, getSplunkItem(e.addEvent(request.getDefaultTimestamp(), line), SplunkInvalidFormat))
 		if e.err != nil {

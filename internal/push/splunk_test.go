@@ -73,6 +73,12 @@ func TestSplunkTimeParameterAppliesToEventsWithoutATime(t *testing.T) {
 	}
 }
 
+func TestSplunkRawEndsLinesWithCROnlyInATextWithoutLF(t *testing.T) {
+	for body, expected := range map[string][]string{"one\rtwo\rthree\r": {"one", "two", "three"}, "1%\r2%\r\nnext": {"1%\r2%", "next"}} {
+		checkEqual(t, expected, listLines(mustDecode(t, newEventRequest(t, SplunkRaw, "", body))))
+	}
+}
+
 func FuzzSplunkEvents(f *testing.F) { fuzzEvents(f, SplunkEvents, strings.Join(splunkExample, "\n")) }
 
 func FuzzSplunkRaw(f *testing.F) { fuzzEvents(f, SplunkRaw, "a\r\n\na") }

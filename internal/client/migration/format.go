@@ -88,9 +88,12 @@ func (p *rowParser) parseRow(text []byte) (row, error) {
 		return parseFraming(value)
 	}
 	var timestamp time.Time
-	if timestamp.UnmarshalText(value.GetStringBytes("timestamp")) != nil || !parseLabels(&p.labels, value.Get("labels")) || len(p.labels) == 0 ||
+	if !value.Exists("timestamp") || !parseLabels(&p.labels, value.Get("labels")) || len(p.labels) == 0 ||
 		!parseLabels(&p.metadata, value.Get(metadataMember)) || !parseLabels(&p.storedMetadata, value.Get(storedMetadataMember)) {
 		return row{}, errNotAnEntry
+	}
+	if timestamp.UnmarshalText(value.GetStringBytes("timestamp")) != nil {
+		return row{}, fmt.Errorf("invalid timestamp %.60s; expected RFC 3339, such as \"2027-01-07T13:04:05+00:00\"", value.Get("timestamp"))
 	}
 	if timestamp.Unix() < 0 || !time.Unix(0, timestamp.UnixNano()).Equal(timestamp) {
 		return row{}, fmt.Errorf("the timestamp %s is outside the range of Unix nanoseconds", timestamp.Format(time.RFC3339))

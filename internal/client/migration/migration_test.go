@@ -14,6 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"ringlog/internal/client"
+	"ringlog/internal/client/textinput"
 )
 
 // requireError requires an error that contains expectedText, or none if that is empty.
@@ -102,6 +103,30 @@ func TestExportFailsIfTheServerCountsMoreLines(t *testing.T) {
 	requireExported(t, path, mock.entries)
 }
 
+func TestExportHasTheFormatThatItsNameSays(t *testing.T) {
+	mock := newLokiMock(1)
+	export, path := newExport(t, mock)
+	for extension, magic := range map[string]string{".gz": "\x1f\x8b", ".zst": "\x28\xb5"} {
+		lineCount, err := export.WriteFile(t.Context(), path+extension)
+		requireError(t, err, "")
+		content, err := os.ReadFile(path + extension)
+		requireError(t, err, "")
+		rowCount := int64(0)
+		for _, err := range textinput.ReadLines(strings.NewReader(string(content)), textinput.Raw) {
+			requireError(t, err, "")
+			rowCount++
+		}
+		if !strings.HasPrefix(string(content), magic) || lineCount != int64(len(mock.entries)) || rowCount != lineCount+2 {
+			t.Errorf("%s: the file begins with %.4q, and has %d rows for %d lines", extension, content, rowCount, lineCount)
+		}
+	}
+	_, err := export.WriteFile(t.Context(), path+".parquet")
+	requireError(t, err, "not .parquet")
+	if names, _ := filepath.Glob(path + "*"); len(names) != 2 {
+		t.Errorf("expected only the two exports, actual %q", names)
+	}
+}
+
 func TestExportLeavesAFileThatAnotherHasFinishedSinceItsOpening(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "export")
 	file, err := os.Create(path + partialSuffix)
@@ -184,6 +209,7 @@ func TestImportReportsInvalidInputAndMissingLines(t *testing.T) {
 		{exampleHeader + exampleRow + `{"exportedLines":2}`, "had 2 lines, but now has 1", 0},
 		{`{"export":{"version":4}}`, "version 4", 0},
 		{exampleRow + "plain text", "row 2: invalid JSON", 0},
+		{strings.Replace(exampleRow, `Z"`, `+0000"`, 1), `+0000"; expected RFC 3339`, 0},
 		{strings.Replace(exampleRow, "2027", "2300", 1), "outside the range", 0},
 		{strings.Replace(exampleRow, `"a"`, `"a=\"1\", b"`, 1), "label name", 0},
 		{strings.Replace(exampleRow, `"2"`, "2", 1), `expected "timestamp"`, 0},

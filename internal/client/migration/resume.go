@@ -21,6 +21,10 @@ const partialSuffix = ".partial"
 // WriteFile writes the export to a new file, which gets the name path when it is complete, and returns the number of lines. It
 // continues the file of an interrupted call.
 func (e Export) WriteFile(ctx context.Context, path string) (lineCount int64, _ error) {
+	newCompressor, err := selectCompressor(path)
+	if err != nil {
+		return 0, err
+	}
 	begun, err := e.buildHeader(ctx)
 	if err != nil {
 		return 0, err
@@ -55,6 +59,9 @@ func (e Export) WriteFile(ctx context.Context, path string) (lineCount int64, _ 
 		return 0, errors.Join(err, os.Remove(file.Name()))
 	case err != nil:
 		return writer.lineCount, fmt.Errorf("%w; repeat the command to continue %s", err, file.Name())
+	}
+	if newCompressor != nil {
+		return writer.lineCount, compressFile(file, path, newCompressor)
 	}
 	if err := file.Sync(); err != nil {
 		return writer.lineCount, err

@@ -342,6 +342,7 @@ func TestTenantMetricsAreBoundedAndExpire(t *testing.T) {
 
 func TestPushWithADefaultTimestampIsForwarded(t *testing.T) {
 	c := startCluster(t, 12)
+	c.rings.Set(ringtest.Modify(t, c.rings.Current(), func(state *ring.State) { state.ClusterVersion = 3 }))
 	nonMember := c.getNonMember()
 	nonMember.forwardHedgeDelay = time.Minute // No hedge on a slow machine.
 	mapping, err := push.ParseMapping(push.SplunkRaw, "", fmt.Sprintf("label=service_name=web&time=%d", time.Now().Unix()))
