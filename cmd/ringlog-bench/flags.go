@@ -93,6 +93,7 @@ func (f *runFlags) addLoadFlags() {
 	set.Lookup("agent-backoff").NoOptDefVal = bench.BackoffIgnoringRetryAfter
 	set.IntVar(&load.Agents.QueueLength, "agent-queue", 0, "`pushes` that an agent queues, one a second, while it retries one; 0 retries each push by itself")
 	set.BoolVar(&load.FollowsReadiness, "follow-ready", false, "send no request to a node whose /ready fails, as a load balancer would")
+	set.Float64Var(&f.config.Load.ExtraResentFraction, "extra-resent-fraction", 0, "fraction of the pushes of varied lines that an open loop resends within 2m, besides 0.02")
 	set.Float64Var(&searches.ReadsPerSecond, "read-rate", 0, "reads per second around random acknowledged pushes (default 2 in an open loop)")
 	set.Float64Var(&searches.ProbesPerSecond, "probe-rate", 0, "freshness probes per second over all tenants (default 10 in an open loop)")
 	set.Float64Var(&searches.IncidentsPerSecond, "incident-rate", 0, "incident searches of each kind per second (default 1 in an open loop of varied lines)")

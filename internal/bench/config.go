@@ -74,9 +74,11 @@ type Config struct {
 // LoadConfig describes the ordinary pushes. The load ends at LineCount or Duration, whichever is not 0 and first.
 type LoadConfig struct {
 	// LinesPerSecond selects an open loop, unless it is 0.
-	LinesPerSecond float64       `json:"lines_per_second"`
-	LineCount      int           `json:"line_count"`
-	Duration       time.Duration `json:"duration"`
+	LinesPerSecond float64 `json:"lines_per_second"`
+	// ExtraResentFraction is the share of the pushes of an open loop that are resent besides the usual ones.
+	ExtraResentFraction float64       `json:"extra_resent_fraction,omitempty"`
+	LineCount           int           `json:"line_count"`
+	Duration            time.Duration `json:"duration"`
 	// Preload is the length of the backdated traffic, with its burst, that precedes an open loop.
 	Preload time.Duration `json:"preload"`
 	// Backlog is the length of the backdated ordinary traffic that all agents send from Noise.Start on, beside their live
@@ -200,7 +202,7 @@ func (c *Config) validate() error {
 		return errors.New("the load needs a positive line count or duration")
 	case load.Concurrency < 1 || c.Window <= 0:
 		return fmt.Errorf("concurrency %d and window %s must be positive", load.Concurrency, c.Window)
-	case min(load.LinesPerSecond, searches.ReadsPerSecond, searches.ProbesPerSecond, searches.IncidentsPerSecond, searches.OthersPerSecond) < 0:
+	case min(load.LinesPerSecond, load.ExtraResentFraction, searches.ReadsPerSecond, searches.ProbesPerSecond, searches.IncidentsPerSecond, searches.OthersPerSecond) < 0:
 		return errors.New("a rate must not be negative")
 	case c.Workload.GeneratorCount > 1 && (len(c.GeneratorAddresses) != c.Workload.GeneratorCount || len(target.URLs) == 0):
 		return fmt.Errorf("%d generators need the URLs of the nodes and one address each; got %d addresses", c.Workload.GeneratorCount, len(c.GeneratorAddresses))
@@ -255,7 +257,7 @@ func (c *Config) getBaseline(load *workload.Workload, tenant int) float64 {
 	}
 	lineBytes := float64(load.LineBytes)
 	if load.Content == workload.ContentVaried {
-		lineBytes = (lineBytes + variedMetadataBytes) * (1 + resentFraction)
+		lineBytes = (lineBytes + variedMetadataBytes) * (1 + resentFraction + c.Load.ExtraResentFraction)
 	}
 	return load.GetShare(tenant) * c.Load.LinesPerSecond * lineBytes
 }

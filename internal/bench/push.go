@@ -77,7 +77,7 @@ func (r *run) newPush(flow, index int, sendTime time.Time) (push workload.Push, 
 		delay = lateDelay
 	case point < lateFraction+veryLateFraction:
 		delay = time.Duration(source.Int64N(int64(maxLateDelay)))
-	case point > 1-resentFraction && r.isOpenLoop():
+	case point > 1-resentFraction-r.Load.ExtraResentFraction && r.isOpenLoop():
 		resendDelay = 1 + time.Duration(source.Int64N(int64(maxResendDelay)))
 	}
 	if push.Timestamp-int64(delay)-r.load.GetPushSpan() >= r.firstTimestamp {
