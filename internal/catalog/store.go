@@ -49,7 +49,7 @@ func NewSystemEnvironment() Environment {
 
 // PageLimits bounds the parts of a manifest. Each limit is at least 2.
 type PageLimits struct {
-	// RootObjects is the number of objects that the root lists itself.
+	// RootObjects is the number of objects that the root lists itself, unless its commits are large; see getRootCapacity.
 	RootObjects int
 	// LeafObjects is the number of objects in a leaf page.
 	LeafObjects int

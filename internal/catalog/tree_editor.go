@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"ringlog/internal/model"
@@ -30,7 +31,7 @@ func (e *treeEditor) editRoot(ctx context.Context, added, removed []Object) (pag
 	}
 	recent, removedFromLeaves := applyEdits(tree.Objects, added, removed)
 	var addedToLeaves []Object
-	if len(recent) > limits.RootObjects && (!e.isContended || len(recent) > contendedRootLeafCount*limits.LeafObjects) {
+	if len(recent) > limits.getRootCapacity(len(added)-len(removed)) && (!e.isContended || len(recent) > contendedRootLeafCount*limits.LeafObjects) {
 		recent, addedToLeaves = nil, recent
 	}
 	edited, err := e.editPage(ctx, &page{Children: tree.Children}, addedToLeaves, removedFromLeaves)
@@ -40,6 +41,14 @@ func (e *treeEditor) editRoot(ctx context.Context, added, removed []Object) (pag
 		edited = page{Children: children}
 	}
 	return page{Objects: recent, Children: edited.Children}, err
+}
+
+// getRootCapacity returns the number of objects that the root keeps after a commit that grows the manifest by addedCount.
+//
+// Each commit writes the root, and each overflow a leaf. A series of such commits therefore writes the fewest objects with a
+// capacity near the geometric mean of 2*addedCount and a leaf. At the default limits, that exceeds RootObjects from 5 objects on.
+func (l PageLimits) getRootCapacity(addedCount int) int {
+	return max(l.RootObjects, min(int(math.Sqrt(float64(2*max(addedCount, 0)*l.LeafObjects))), l.LeafObjects))
 }
 
 // flattenTree returns a root page that lists all objects itself.
