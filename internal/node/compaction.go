@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
+	"ringlog/internal/storage/table"
 	"ringlog/internal/transport"
 )
 
@@ -38,6 +39,7 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention, PrepareOrphans: s.prepareOrphans,
 		ReadIrrevocableDeletions: s.readIrrevocableDeletions, ConfirmDamage: s.confirmDamageUnlessAlone,
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
+		GetTables:     func() *table.Service { return s.tables },
 		IsOwner:       s.isJobOwner, Cluster: s, Replicas: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
 }

@@ -55,6 +55,10 @@ type Config struct {
 	DiskLimit int64
 	// Policy sets when data is flushed and published. Zero fields take defaults.
 	Policy replica.Policy
+	// UsesSlices publishes large tenants in slices instead of rounds, from cluster version 3 on. Resends and overloads then add no work
+	// and no bucket read. It is off until a run at the production load and an independent search for lost or repeated lines have
+	// passed, and should then replace rounds. See journal/decisions/slices.md.
+	UsesSlices bool
 	// CompactionInterval takes its default if it is 0. DeletionDelay is how long replaced objects stay in the bucket.
 	CompactionInterval, DeletionDelay time.Duration
 	// Controller applies while this node changes the ring. Zero fields take defaults.

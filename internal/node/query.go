@@ -59,7 +59,7 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 		},
 		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries, Versions: s.versions,
 	}
-	config.Tables = s.tables
+	config.Tables, config.UsesTables = s.tables, s.usesSlices
 	if s.ingester != nil {
 		config.Records = s.ingester
 	}

@@ -86,6 +86,7 @@ type services struct {
 	compactor    *compactor.Compactor
 	selector     *placement.Selector
 	tables       *table.Service
+	usesSlices   func() bool
 	distributor  *distributor.Distributor
 	diskCache    *diskcache.Cache // Nil if its directory cannot be created.
 	recent       *recent.Service
@@ -270,6 +271,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.usage = s.newUsageService(n.config.DataDirectory)
 	s.compactor = n.newCompactor(s)
 	s.selector, s.tables = s.newSelector(), n.newTables(s)
+	s.usesSlices = func() bool { return n.config.UsesSlices && s.versions.IsActive(table.Feature) }
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,
 		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors, Versions: s.versions, Registerer: n.registry,
@@ -296,6 +298,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 				ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay,
 				WritePosition: s.writePosition, AdvanceRingVersion: s.rings.AdvanceRingVersion,
 			},
+			UsesSlices:     s.usesSlices,
 			CheckNodeFault: s.checkLocalFault, IsBusy: s.loadMonitor.IsBusy, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {
 			return err

@@ -55,6 +55,8 @@ type Summary struct {
 	LargePublish   JobSummary `cbor:",omitzero"`
 	// FallbackTenants holds the large tenants whose records the sender wants flushed instead of offered.
 	FallbackTenants []string `cbor:",omitempty"`
+	// FailingSliceTenants holds the large tenants whose slices the peers should not leave to the sender.
+	FailingSliceTenants []string `cbor:",omitempty" since:"3"`
 	// FlushTurn is as in largeTenants.
 	FlushTurn uint64 `cbor:",omitzero"`
 	// IsBusy is the result of Config.IsBusy.
@@ -121,7 +123,9 @@ func (r *Replica) sendSummaries(now time.Time) {
 		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn, IsBusy: r.isBusy,
 	}
 	summary.Vote.Seen = r.savedState.Seen
-	summary.Flush.Running, summary.FallbackTenants = summary.Flush.Running.Union(r.offeredIDs), r.listFallbackTenants()
+	failingTenants, slicedIDs := r.summarizeSlices(now)
+	summary.Flush.Running = summary.Flush.Running.Union(r.offeredIDs).Union(slicedIDs)
+	summary.FallbackTenants, summary.FailingSliceTenants = r.listFallbackTenants(), failingTenants
 	summary.HasUnreadableRecords = r.mayHaveUnreadableRecords()
 	if now.Sub(r.saveErrorTime) < peerTimeout {
 		// On a full disk, the replica neither learns of new objects nor drops the notices of published ones.

@@ -56,7 +56,8 @@ func (r *Replica) advanceFlush(now time.Time) {
 	}
 	candidates := r.listFlushCandidates(now)
 	if !r.isStopping() {
-		candidates.available = candidates.available.Subtract(r.offeredIDs)
+		_, slicedIDs := r.summarizeSlices(now)
+		candidates.available = candidates.available.Subtract(r.offeredIDs).Subtract(slicedIDs)
 	}
 	if batch := r.selectFlushBatch(now, &candidates); batch != nil {
 		r.startFlush(now, batch)

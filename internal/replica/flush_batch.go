@@ -201,7 +201,7 @@ func (r *Replica) getFlushAge(isLarge bool) time.Duration {
 func (r *Replica) mayHaveDueRecords(now time.Time, isLarge bool) bool {
 	smallFlushBytes := r.flushBytes - r.largeFlushBytes
 	if isLarge || smallFlushBytes == 0 {
-		return isLarge && r.largeFlushBytes > 0
+		return isLarge && r.largeFlushBytes > 0 && (!r.usesSlices() || r.hasAnyFallback(now))
 	}
 	isFullOrOld := smallFlushBytes >= r.getFlushBytes() || now.Sub(r.recordQueue[0].storeTime) >= r.config.Policy.FlushAge
 	return r.hasFencedData() || isFullOrOld && !now.Before(r.rescanTime)

@@ -53,6 +53,8 @@ type holdings struct {
 	recordQueue     []*Record
 	tenantRecords   map[string][]*Record
 	lastStoreNumber uint64
+	// largeRecordCounts counts the records with isLarge by tenant. It has no zero.
+	largeRecordCounts map[string]int
 	// recordBytes and flushBytes are the sums of Size and of estimateFlushBytes.
 	recordBytes, flushBytes int64
 	// recordIDs and damagedIDs partition the keys of records. The last read of a damaged record failed: it is still
@@ -70,7 +72,10 @@ type holdings struct {
 }
 
 func newHoldings() holdings {
-	return holdings{records: map[model.ID]*Record{}, tenantRecords: map[string][]*Record{}, placementCounts: map[uint64]int{}}
+	return holdings{
+		records: map[model.ID]*Record{}, tenantRecords: map[string][]*Record{}, largeRecordCounts: map[string]int{},
+		placementCounts: map[uint64]int{},
+	}
 }
 
 func (h *holdings) countPlacement(placement uint64, delta int) {
@@ -107,6 +112,7 @@ func (r *Replica) addRecord(record *Record) {
 	record.isLarge = record.ID.IsLargeTenantObject()
 	if record.isLarge {
 		r.largeFlushBytes += record.estimateFlushBytes()
+		r.largeRecordCounts[record.Tenant]++
 	}
 }
 
@@ -127,6 +133,9 @@ func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 		r.flushBytes -= record.estimateFlushBytes()
 		if record.isLarge {
 			r.largeFlushBytes -= record.estimateFlushBytes()
+			if r.largeRecordCounts[record.Tenant]--; r.largeRecordCounts[record.Tenant] == 0 {
+				delete(r.largeRecordCounts, record.Tenant)
+			}
 		}
 		r.countPlacement(record.countedPlacement, -1)
 		if !record.isPlaceholder {

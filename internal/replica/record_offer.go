@@ -57,10 +57,8 @@ func (r *Replica) listFallbackTenants() []string { return slices.Sorted(maps.Key
 
 // FallBackToLevel0 is for a node that must free its WAL sooner than a round would.
 func (r *Replica) FallBackToLevel0() {
-	for tenant, records := range r.tenantRecords {
-		if records[len(records)-1].isLarge {
-			r.startFallback(tenant, r.environment.Now().Add(fallbackTime))
-		}
+	for tenant := range r.largeRecordCounts {
+		r.startFallback(tenant, r.environment.Now().Add(fallbackTime))
 	}
 }
 
@@ -69,7 +67,7 @@ func (r *Replica) FallBackToLevel0() {
 func (r *Replica) ObserveTail(tenant string, readIDs model.IDSet) {
 	now := r.environment.Now()
 	for _, record := range slices.Backward(r.tenantRecords[tenant]) {
-		if r.config.Policy.OfferAge == 0 || !record.isLarge || readIDs.Contains(record.ID) {
+		if r.config.Policy.OfferAge == 0 || r.usesSlices() || !record.isLarge || readIDs.Contains(record.ID) {
 			return
 		}
 		if now.Sub(record.storeTime) >= maxTailLag {
@@ -79,14 +77,17 @@ func (r *Replica) ObserveTail(tenant string, readIDs model.IDSet) {
 	}
 }
 
-// awaitsOffer reports whether flushes leave record to a round.
+// awaitsOffer reports whether flushes leave record to a round or a slice.
 func (r *Replica) awaitsOffer(record *Record, now time.Time) bool {
-	if r.config.Policy.OfferAge == 0 || !record.isLarge || record.futureLead > largeFlushAge || now.Sub(record.storeTime) >= maxOfferDelay {
-		return false
-	}
-	_, hasFallback := r.fallbackEnds[record.Tenant]
-	return !hasFallback && !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return p.isConnected(now) && slices.Contains(p.summary.FallbackTenants, record.Tenant)
+	suitsRound := r.config.Policy.OfferAge > 0 && record.futureLead <= largeFlushAge && now.Sub(record.storeTime) < maxOfferDelay
+	return record.isLarge && (suitsRound || r.usesSlices()) && !r.hasFallback(record.Tenant, now)
+}
+
+// hasFallback reports whether any connected replica has sent tenant to level 0.
+func (r *Replica) hasFallback(tenant string, now time.Time) bool {
+	_, hasOwnFallback := r.fallbackEnds[tenant]
+	return hasOwnFallback || slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return p.isConnected(now) && slices.Contains(p.summary.FallbackTenants, tenant)
 	})
 }
 
@@ -101,7 +102,8 @@ func (r *Replica) advanceOffers(now time.Time) {
 	if isDue {
 		r.offerTime = now
 		r.expireOffers(now)
-	} else if len(candidates.requested) == 0 {
+	}
+	if !isDue && len(candidates.requested) == 0 || r.usesSlices() {
 		return
 	}
 	isConnected := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) })

@@ -15,7 +15,8 @@ type Policy struct {
 	FlushBytes int64
 	// FlushConcurrency is the number of flushes that may run at once. One alone leaves the CPU idle while it uploads.
 	FlushConcurrency int
-	// OfferAge, unless it is 0, is the age at which a large tenant's record is offered to a round instead of being flushed.
+	// OfferAge, unless it is 0, is the age at which a large tenant's record is offered to a round instead of being flushed,
+	// or may join a slice.
 	// By then all replicas have it, and live tails have read it.
 	OfferAge time.Duration
 	// PublishAge is the age of a notice, and PublishBytes the total size of the level-0 objects, at which they are
@@ -47,7 +48,9 @@ type Config struct {
 	HasUnreadableFiles bool
 	// IsBusy, if not nil, reports whether the node has more work than its peers, and should leave flushes to them.
 	IsBusy func() bool
-	Policy Policy
+	// UsesSlices, if not nil, reports whether large tenants are published in slices instead of rounds. It never becomes false again.
+	UsesSlices func() bool
+	Policy     Policy
 	// Packer is required by Policy.PackAge, and to publish the packs of peers.
 	Packer Packer
 }
@@ -99,6 +102,7 @@ type Replica struct {
 	stopState
 	largeTenants
 	recordOffers
+	sliceJobs
 	// largePublisher publishes the level-0 objects of large tenants, and publisher all others.
 	flusher, publisher, largePublisher job
 	// noticeCount and largeNoticeCount count the flushes of small and of large tenants.
@@ -192,6 +196,7 @@ func (r *Replica) advance() {
 	r.advanceRepair(now)
 	r.advanceDamageCheck(now)
 	r.advanceOffers(now)
+	r.advanceSlices(now)
 	r.advanceFlush(now)
 	r.advancePack(now)
 	r.advancePublish(now)

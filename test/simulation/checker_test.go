@@ -266,13 +266,15 @@ func (w *world) openManifest(tenant string) (sources []block.Source) {
 	return sources
 }
 
+const spareObjectEvent = "a manifest has a spare object"
+
 // checkHolders checks I14: each entry of a spare object is also in an object that is not spare, unless it is expired or deleted.
 func (w *world) checkHolders(tenant string, objects []catalog.Object) {
 	holders := catalog.OmitSpareObjects(objects)
 	if len(holders) == len(objects) {
 		return
 	}
-	w.countEvent("a manifest has a spare object")
+	w.countEvent(spareObjectEvent)
 	isHeld := map[*entry]bool{}
 	for _, e := range w.listObjectEntries(tenant, holders) {
 		isHeld[e] = true

@@ -100,6 +100,14 @@ func (storageCluster) DropNotices(context.Context) {}
 // callStorage calls handle on the storage service of node id, for the current task.
 func callStorage[Request, Response any](n *node, id model.NodeID, request Request,
 	handle func(*compactor.Compactor, context.Context, Request) (Response, error),
+) (Response, error) {
+	return callService(n, id, request, func(target *node, ctx context.Context, request Request) (Response, error) {
+		return handle(target.storage, ctx, request)
+	})
+}
+
+// callService calls handle on node id, for the current task.
+func callService[Request, Response any](n *node, id model.NodeID, request Request, handle func(*node, context.Context, Request) (Response, error),
 ) (response Response, err error) {
 	w := n.world
 	if n.stored.Ring == nil {
@@ -115,7 +123,7 @@ func callStorage[Request, Response any](n *node, id model.NodeID, request Reques
 			// The transport never repeats a request.
 			if !isDelivered {
 				isDelivered = true
-				target.startStorageJob(func() { reply(handle(target.storage, context.Background(), decoded)) })
+				target.startStorageJob(func() { reply(handle(target, context.Background(), decoded)) })
 			}
 		}, func(received Response, failure error) {
 			response = received

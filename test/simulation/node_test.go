@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/table"
 	"ringlog/internal/transport"
 	"ringlog/internal/version"
 )
@@ -44,6 +45,7 @@ type node struct {
 	bucketReading clock.Reading
 	catalog       *catalog.Catalog
 	storage       *compactor.Compactor
+	tables        *table.Service
 	server        quorum.Server
 	replicas      []*nodeReplica
 	// manifestCopies holds the Data of each catalog.Copy, by key.
@@ -145,6 +147,9 @@ func (n *node) runServices() {
 	n.voteOnTime()
 	n.catalog = w.newCatalog(n.clock.Now, n.getRecentPeers(), n.announceRing)
 	n.storage = n.newStorage()
+	if w.usesSlices {
+		n.tables = n.startTables()
+	}
 	n.server = quorum.Server{
 		NodeID: n.member.ID, Rings: n, FindReplica: n.findReplica, CheckRecord: n.storage.CheckRecord,
 	}

@@ -66,7 +66,7 @@ func (n *node) startReplica(members ring.Partition) {
 	r.Replica = replica.New(replica.Config{
 		Rank: max(0, members.GetRank(n.member.ID)), Generation: n.member.Generation, CreationGenerations: members.Generations,
 		Writer: n.catalog.Environment().Incarnation, Disk: n.disk.identity.Proof, Policy: n.world.policy, Packer: r,
-		PreviousMarker: n.registration.PreviousStop.GetMarker(n.member, members),
+		PreviousMarker: n.registration.PreviousStop.GetMarker(n.member, members), UsesSlices: func() bool { return n.world.usesSlices },
 	}, r, n.disk.states[members.ID], notices)
 	var records []*replica.Record
 	for _, position := range n.disk.getPositions() {

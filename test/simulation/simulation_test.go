@@ -47,7 +47,7 @@ var expectedEvents = []string{
 	"retention has removed an entry", "a stopped node's disk is discarded", "the controller publishes for stopped replicas",
 	"a start refuses a running node's ID", "a superseded process stops", "a start refuses another node's disk",
 	"a part of a round runs on a peer", "a manifest has several checked objects", "a round's object is unchecked",
-	"a manifest has a spare object",
+	spareObjectEvent,
 	"the controller restores the ring", "an operator rebuilds the ring", "an operator declares a quorum lost",
 	"a round publishes records", "an offer of records fails",
 	"a replica that is in sync acts alone", "an upgrade is finalized",

@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/parallel"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/table"
 	"ringlog/internal/version"
 )
 
@@ -91,6 +92,7 @@ func (n *node) newStorage() *compactor.Compactor {
 		Store: n.catalog.Store, NodeID: n.member.ID, IsOwner: func(string) bool { return true }, Logger: slog.New(omissionCounter{w}),
 		CompactionInterval: w.compactionInterval, DeletionDelay: w.deletionDelay, ReadConfirmedTime: n.clock.ConfirmTime,
 		Cluster: storageCluster{n}, Replicas: storageCluster{n}, RoundInterval: w.roundInterval, RoundPartBytes: w.roundPartBytes,
+		GetTables:         func() *table.Service { return n.tables },
 		PackedTenantBytes: packedTenantBytes, ReadIrrevocableDeletions: w.readIrrevocableDeletions,
 		ReadRetention: func(_ context.Context, tenant string) (time.Duration, error) { return w.getRetention(tenant), nil },
 	})

@@ -47,6 +47,9 @@ type settings struct {
 	irregularTimestampRate, unhealthyRate                     float64
 	// largeRecordRate is the probability that a record counts as that of a large tenant.
 	largeRecordRate float64
+	// usesSlices publishes those records in slices, whose tables have tableHorizon.
+	usesSlices   bool
+	tableHorizon time.Duration
 	// hasReceipts gives each catalog its Peers. Without it, all queries take the path of those that are not recent.
 	hasReceipts bool
 	// checksUsage gives the lines very unequal sizes.

@@ -26,6 +26,7 @@ import (
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 	"ringlog/internal/storage/repair"
+	"ringlog/internal/storage/table"
 )
 
 const (
@@ -72,6 +73,8 @@ type Config struct {
 	NodeID  model.NodeID
 	// Replicas is required by PublishRecords, on every node that builds parts.
 	Replicas Replicas
+	// GetTables is required by PublishSlice. Those tables commit through CommitSlices, so they are created after the Compactor.
+	GetTables func() *table.Service
 	// IsOwner reports whether this node is the first of the ring's owners of a background job. Maintenance requires it.
 	IsOwner func(job string) bool
 	// CompactionInterval is the unit of all maintenance timers. It and DeletionDelay take their defaults if they are 0.

@@ -77,6 +77,9 @@ func (m *localMerge) writeObjects(ctx context.Context, allocation mergeAllocatio
 	if m.Operation != OperationMerge {
 		return m.copyBlocks(ctx)
 	}
+	if m.slice != nil {
+		return m.writeSlice(ctx)
+	}
 	if m.windows != nil || len(m.probed) > 0 {
 		return m.writeWindows(ctx)
 	}
@@ -224,11 +227,11 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 		return nil, err
 	}
 	if object.IsChecked {
-		if data, err = appendSummary(data, &object, m.windows != nil, m.budget.IndexBytes); err != nil {
+		if data, err = appendSummary(data, &object, m.Class == sched.Round, m.budget.IndexBytes); err != nil {
 			return nil, err
 		}
 	}
 	object.Size = int64(len(data))
 	m.output.Objects = append(m.output.Objects, object)
-	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: m.windows != nil && object.IsDense, prefix: info.SearchPrefix})
+	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: m.Class == sched.Round && object.IsDense, prefix: info.SearchPrefix})
 }

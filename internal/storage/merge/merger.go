@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/sched"
+	"ringlog/internal/storage/table"
 )
 
 // Config configures a Merger.
@@ -108,6 +109,8 @@ type Job struct {
 	windows      timeWindows
 	edges        streamEdges
 	sharedRanges []model.TimeRange
+	// slice is set by WriteSlice.
+	slice *table.Slice
 }
 
 // Output is the result of a merge, or of a part of one.
@@ -160,9 +163,13 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 		}
 		object.SortedRun = runIDs[key]
 		object.CreatedAt = createdAt
-		object.IsSealed = job.IsSealed && !object.HasEarlierCopies || object.IsSpare && object.Section.RawBytes >= FinishedRunBytes
+		object.IsSealed = job.IsSealed && !object.HasEarlierCopies || isFinishedSpareObject(object)
 	}
 	return output, err
+}
+
+func isFinishedSpareObject(object *catalog.Object) bool {
+	return object.IsSpare && object.Section.RawBytes >= FinishedRunBytes
 }
 
 // discardObjects deletes the uploads of a failed merge. Run never returns them, so no conditional PUT can name them.

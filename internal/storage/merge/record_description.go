@@ -3,7 +3,6 @@ package merge
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math"
 	"slices"
 
@@ -12,7 +11,9 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/recovery"
+	"ringlog/internal/replica"
 	"ringlog/internal/sched"
+	"ringlog/internal/status"
 )
 
 const (
@@ -32,6 +33,25 @@ type Record struct {
 	EntryCount, RawBytes, Size uint32
 }
 
+// NewRecords describes records of partition.
+func NewRecords(partition model.PartitionID, records []*replica.Record) []Record {
+	described := make([]Record, len(records))
+	for index, record := range records {
+		described[index] = Record{
+			Partition: partition, Writer: record.ID.Writer, Sequence: record.ID.Sequence, MinTime: record.TimeRange.Min,
+			MaxTime: record.TimeRange.Max, EntryCount: record.EntryCount, RawBytes: record.RawBytes, Size: record.Size,
+		}
+	}
+	return described
+}
+
+func (s *Section) addRecord(record Record) {
+	s.Records, s.Summary.TimeRange = append(s.Records, record), s.Summary.TimeRange.Union(record.GetTimeRange())
+	s.Summary.Length += int64(record.Size)
+	s.Summary.EntryCount += int64(record.EntryCount)
+	s.Summary.RawBytes += int64(record.RawBytes)
+}
+
 // GetID returns the ID of the record within its partition.
 func (r *Record) GetID() model.ID { return model.ID{Writer: r.Writer, Sequence: r.Sequence} }
 
@@ -42,7 +62,7 @@ func (r *Record) GetTimeRange() model.TimeRange {
 
 // NewMissingError returns the error for a record that has left its replicas.
 func (r *Record) NewMissingError() error {
-	return fmt.Errorf("no replica of partition %d has returned record %s", r.Partition, r.GetID())
+	return status.Errorf(status.Unavailable, "no replica of partition %d has returned record %s", r.Partition, r.GetID())
 }
 
 // estimateMemory returns the memory of the record in a recordSorter.

@@ -112,11 +112,8 @@ func appendTimeSlices(inputs []Input, tenant string, records []OfferedRecord, ke
 			if scale(size) > targetBytes && (compareRecords(records[index-1], record) != 0 || scale(size) > maxBytes+maxBytes/8) {
 				break
 			}
-			section.Records, size = append(section.Records, record.Record), size+record.estimateMemory()
-			summary.TimeRange = summary.TimeRange.Union(record.GetTimeRange())
-			summary.Length += int64(record.Size)
-			summary.EntryCount += int64(record.EntryCount)
-			summary.RawBytes += int64(record.RawBytes)
+			section.addRecord(record.Record)
+			size += record.estimateMemory()
 		}
 		summary.Length, summary.EntryCount, summary.RawBytes = scale(summary.Length), scale(summary.EntryCount), scale(summary.RawBytes)
 		inputs, records = append(inputs, Input{section}), records[len(section.Records):]

@@ -301,7 +301,7 @@ func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
 		HasEarlierCopies:  output.hasEarlierCopies,
 		IsChecked:         probed != nil && !probed.hasFailed && !output.hasEarlierCopies && !output.isSpare,
 		IsSpare:           output.isSpare,
-		IsPublishedOnTime: output.firstArrival >= w.environment.Now().Add(-probe.MaxCopyDelay).UnixMicro(),
+		IsPublishedOnTime: w.isOnTime(output.firstArrival),
 	})
 	if err != nil {
 		return err

@@ -21,15 +21,8 @@ const maxRootRecordRanges = 64
 
 // PublishRecords succeeds once a round has committed records, which are of one tenant.
 func (p *Publisher) PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool) (err error) {
-	headers := make([]merge.Record, len(records))
-	for index, record := range records {
-		headers[index] = merge.Record{
-			Partition: partition, Writer: record.ID.Writer, Sequence: record.ID.Sequence, MinTime: record.TimeRange.Min,
-			MaxTime: record.TimeRange.Max, EntryCount: record.EntryCount, RawBytes: record.RawBytes, Size: record.Size,
-		}
-	}
 	offer := Offer{Tenant: records[0].Tenant, IsUrgent: isUrgent}
-	if offer.Records, err = p.config.Merger.DescribeRecords(ctx, offer.Tenant, headers); err != nil {
+	if offer.Records, err = p.config.Merger.DescribeRecords(ctx, offer.Tenant, merge.NewRecords(partition, records)); err != nil {
 		return err
 	}
 	owner := p.config.ListOwners(offer.Tenant, 1)[0]

@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -236,7 +235,7 @@ func (l *Slice) commit(ctx context.Context) (isCommitted bool, _ error) {
 			s.config.Logger.Debug("the outcome of a slice's commit is unknown", "tenant", l.tenant, "error", err)
 			return false, s.environment.Sleep(ctx, retryDelay)
 		case reply.Failure != "":
-			return false, errors.New(reply.Failure)
+			return false, status.Errorf(status.Unavailable, "%s", reply.Failure)
 		case reply.Verdict == verdictValid:
 			s.metrics.commitDelays.Observe(s.environment.MonotonicNow().Sub(start).Seconds())
 			return true, nil

@@ -26,6 +26,7 @@ type Storage interface {
 	Publish(ctx context.Context, objects []model.Level0Object) error
 	ExpeditePublication(ctx context.Context, objects []model.Level0Object) error
 	PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool) error
+	PublishSlice(ctx context.Context, partition model.PartitionID, records []*replica.Record) error
 	ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error)
 	FindLatestTimestamp(ctx context.Context, partition model.PartitionID) (int64, error)
 }
@@ -49,8 +50,8 @@ type Config struct {
 	PackStorage PackStorage
 	// Scheduler is as in quorum.Server.
 	Scheduler *sched.Scheduler
-	// IsBusy is as in replica.Config.
-	IsBusy func() bool
+	// IsBusy and UsesSlices are as in replica.Config.
+	IsBusy, UsesSlices func() bool
 
 	Memory *memory.Manager
 	// MemoryBytes is four times the limit of the WAL queue, and bounds the default size of a flush. It follows from Memory by default.

@@ -193,6 +193,13 @@ func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, don
 	}, done)
 }
 
+func (p *partition) PublishSlice(records []*replica.Record, done func(error)) {
+	runAction(p, "publish_slice", flushTimeout, func(ctx context.Context) error {
+		p.prepareRetiredRecords(ctx, records)
+		return p.announcePublication(ctx, p.ingester.config.Storage.PublishSlice(ctx, p.members.ID, records))
+	}, done)
+}
+
 func (p *partition) ListUnpublished(done func([]model.Level0Object, error)) {
 	runOperation(p, "list_unpublished", flushTimeout, func(ctx context.Context) ([]model.Level0Object, error) {
 		return p.ingester.config.Storage.ListUnpublished(ctx, p.members.ID)

@@ -9,7 +9,7 @@ import (
 )
 
 // releasedRecordLifetime is the least time for which a released record stays in releasedRecords.
-const releasedRecordLifetime = 2 * time.Second
+const releasedRecordLifetime = 5 * time.Second
 
 // releasedRecords holds the records that a replica has just dropped. Their WAL segments usually outlive them, so a query
 // that listed them before a flush can still read them and need not plan again. The zero value is empty.

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+)
+
+// A large tenant's records skip level 0. The first-ranked available replica that holds them cuts them into slices, encodes each slice
+// in its final form, and has it committed. It then marks the records as published, as it does those of a notice, so it drops nothing
+// that a manifest does not cover (I5). Two replicas that slice the same record only waste work.
+//
+// A line costs a third more if it passes through level 0, so an overload or an outage must not send it there. After a failed or an
+// overdue slice, the records stay in the WAL, the peers take over that tenant, and the replica probes with small slices. A tenant uses
+// level 0 only if waiting cannot help: for a stop, a nearly full disk, a replica without peers, ErrNeedsLevel0, or the failure of a
+// slice for which a request or a ring change waits.
+
+const (
+	// maxSliceBytes is the Record.EstimateDecodedBytes of a full slice, which has about 32 MiB of lines. Larger slices compress 10% better,
+	// but every search scans the records that wait for them.
+	maxSliceBytes = 36 << 20
+	// maxSliceAge is the age of a record at which its slice is cut, however small that is.
+	maxSliceAge = 10 * time.Second
+	// maxRunningSlices bounds the slices of one tenant. Each spends about half of its time waiting for the bucket and the commit.
+	maxRunningSlices = 8
+)
+
+// ErrNeedsLevel0 is wrapped by the result of a slice that would fail again, as for a damaged manifest or an undecodable record.
+var ErrNeedsLevel0 = errors.New("the records need a flush")
+
+// sliceJobs is the state of publishing slices.
+type sliceJobs struct {
+	// slicers has a job for each tenant with a running slice, or with records and a failed slice.
+	slicers map[string]*job
+	// sliceScanTime is the earliest time of the next search for due records.
+	sliceScanTime time.Time
+}
+
+func (r *Replica) usesSlices() bool { return r.config.UsesSlices != nil && r.config.UsesSlices() }
+
+func (r *Replica) hasAnyFallback(now time.Time) bool {
+	for tenant := range r.largeRecordCounts {
+		if r.hasFallback(tenant, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// summarizeSlices returns the tenants whose slices fail on this replica, and the records in the running slices of the others.
+func (r *Replica) summarizeSlices(now time.Time) (failingTenants []string, runningIDs model.IDSet) {
+	for tenant, slicer := range r.slicers {
+		if slicer.summarize(now).IsFailing {
+			failingTenants = append(failingTenants, tenant)
+		} else {
+			runningIDs = runningIDs.Union(slicer.running)
+		}
+	}
+	slices.Sort(failingTenants)
+	return failingTenants, runningIDs
+}
+
+// advanceSlices starts the slices that are full, old, requested or fenced.
+func (r *Replica) advanceSlices(now time.Time) {
+	maps.DeleteFunc(r.slicers, func(tenant string, slicer *job) bool {
+		return len(slicer.attempts) == 0 && (!slicer.hasFailed() || len(r.tenantRecords[tenant]) == 0)
+	})
+	if r.largeFlushBytes == 0 || now.Before(r.sliceScanTime) || !r.usesSlices() || !r.hasPeerInformation(now) {
+		return
+	}
+	r.sliceScanTime = now.Add(TickInterval / 2)
+	candidates := r.listFlushCandidates(now)
+	candidates.available = candidates.available.Subtract(r.offeredIDs)
+	isConnected := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) })
+	for _, tenant := range slices.Sorted(maps.Keys(r.largeRecordCounts)) {
+		if !isConnected || r.isStopping() {
+			r.startFallback(tenant, now.Add(fallbackTime))
+		}
+		if !r.hasFallback(tenant, now) {
+			r.startDueSlices(now, tenant, &candidates)
+		}
+	}
+}
+
+func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flushCandidates) {
+	slicer := r.slicers[tenant]
+	if slicer == nil {
+		slicer = &job{}
+	}
+	precedingPeers := slices.DeleteFunc(r.listPrecedingPeers(candidates, false), func(p *peer) bool {
+		return slices.Contains(p.summary.FailingSliceTenants, tenant)
+	})
+	owned := candidates.available
+	for _, p := range precedingPeers {
+		owned = owned.Subtract(p.summary.Records)
+	}
+	for slicer.canStart(now, maxRunningSlices) {
+		maxBytes := min(r.config.Policy.FlushBytes, maxSliceBytes)
+		if slicer.hasFailed() {
+			maxBytes = min(maxBytes, probeBytes)
+		}
+		records := r.iterateTenantRecords(tenant, owned.Subtract(slicer.running))
+		batch, isUrgent := r.collectSlice(now, records, maxBytes, precedingPeers, candidates)
+		if batch == nil {
+			return
+		}
+		r.startSlice(now, slicer, batch, isUrgent)
+	}
+}
+
+// iterateTenantRecords is iterateRecords for the records of tenant that have isLarge.
+func (r *Replica) iterateTenantRecords(tenant string, ids model.IDSet) iter.Seq[*Record] {
+	records := filterRecords(r.tenantRecords[tenant], ids)
+	if ids.Len() < len(r.tenantRecords[tenant])/8 {
+		records = r.iterateRecords(ids)
+	}
+	return func(yield func(*Record) bool) {
+		for record := range records {
+			if record.isLarge && record.Tenant == tenant && !yield(record) {
+				return
+			}
+		}
+	}
+}
+
+// collectSlice returns the first of records if they reach maxBytes or one of them is due, or else nil. A record waits for its
+// timestamps as in collectDueRecords, and for Policy.OfferAge.
+func (r *Replica) collectSlice(now time.Time, records iter.Seq[*Record], maxBytes int64, precedingPeers []*peer, candidates *flushCandidates,
+) (batch []*Record, hasUrgentRecord bool) {
+	timeOfDay, clockErr := r.environment.GetTimeOfDay()
+	var waiting waitingRecordCounts
+	isDue := false
+	for record := range records {
+		age, lead, isUrgent := now.Sub(record.storeTime), limitFutureLead(record.futureLead), r.isUrgent(record, candidates)
+		if record.mayBeInTransit(precedingPeers) || !isUrgent && age < r.config.Policy.OfferAge {
+			continue
+		}
+		if !isUrgent && clockErr == nil && record.waitsForTimestamps(now, timeOfDay) {
+			if waiting.tryAdd(record.Tenant) {
+				continue
+			}
+			lead = 0
+		}
+		batch, hasUrgentRecord = append(batch, record), hasUrgentRecord || isUrgent
+		if maxBytes -= record.EstimateDecodedBytes(); maxBytes <= 0 {
+			return batch, hasUrgentRecord
+		}
+		isDue = isDue || isUrgent || age >= min(r.config.Policy.FlushAge, maxSliceAge)+lead
+	}
+	if !isDue {
+		return nil, false
+	}
+	return batch, hasUrgentRecord
+}
+
+func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record, isUrgent bool) {
+	var ids model.IDSet
+	for _, record := range batch {
+		ids.Add(record.ID)
+	}
+	if r.slicers == nil {
+		r.slicers = map[string]*job{}
+	}
+	tenant, started := batch[0].Tenant, slicer.start(ids, now.Add(flushTimeout))
+	r.slicers[tenant], r.isSummaryDue = slicer, true
+	r.environment.PublishSlice(batch, func(err error) {
+		now := r.environment.Now()
+		// A slice also fails if a peer has published one of its records. The others are then cut again.
+		isFailure := err != nil && r.state.selectUnpublished(ids.Intersect(r.recordIDs)).Len() == len(batch)
+		if err == nil {
+			r.markRecordsPublished(batch, ids)
+		} else if isFailure && (isUrgent || errors.Is(err, ErrNeedsLevel0)) {
+			r.startFallback(tenant, now.Add(failureFallbackTime))
+		}
+		slicer.finish(started, now, !isFailure)
+		r.isSummaryDue = r.isSummaryDue || err != nil
+		r.advance()
+	})
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ringlog/internal/model"
+)
+
+// newSlicingPartition returns a partition that has just stored one record of a large tenant.
+func newSlicingPartition(t *testing.T) *testPartition {
+	p := newOfferingPartition(t)
+	for _, node := range p.nodes {
+		node.config.UsesSlices = func() bool { return true }
+	}
+	return p
+}
+
+// requireSlices checks the rank of each slice so far, and that no replica has used a round or level 0.
+func (p *testPartition) requireSlices(expectedRanks ...int) {
+	p.t.Helper()
+	var ranks []int
+	for _, started := range p.slices {
+		ranks = append(ranks, started.rank)
+	}
+	requireEqualSlices(p.t, "the ranks of the slices", ranks, expectedRanks...)
+	p.requireOfferCounts(0, 0)
+}
+
+func TestI5SlicedRecordsAreHeldUntilTheirCommit(t *testing.T) {
+	p := newSlicingPartition(t)
+	p.runFor(3 * maxSliceAge)
+	p.requireSlices(0)
+	p.requireHoldings(allRanks, 1, 0)
+	p.slices[0].done(nil)
+	p.runEvents()
+	p.requireHoldings(allRanks, 0, 0)
+}
+
+func TestFullSlicesStartAtOnceUpToTheirLimit(t *testing.T) {
+	p := newSlicingPartition(t)
+	header := p.appendRecord(allRanks...)
+	p.nodes[0].config.Policy.FlushBytes = 2 * p.nodes[0].GetRecord(header.ID).EstimateDecodedBytes()
+	for range 2 * maxRunningSlices {
+		p.appendRecord(allRanks...)
+	}
+	p.runFor(2 * time.Second)
+	p.requireSlices(make([]int, maxRunningSlices)...)
+	p.slices[0].done(nil)
+	p.runFor(time.Second)
+	p.requireSlices(make([]int, maxRunningSlices+1)...)
+	requireEqualSlices(t, "the record counts", []int{p.slices[0].recordCount, p.slices[maxRunningSlices].recordCount}, 2, 2)
+}
+
+func TestRequestedRecordIsSlicedAtOnce(t *testing.T) {
+	p := newSlicingPartition(t)
+	isDone := false
+	p.nodes[2].RequestFlush(func() { isDone = true })
+	p.runFor(time.Second)
+	p.requireSlices(0)
+	p.slices[0].done(nil)
+	p.runEvents()
+	requireEqualSlices(t, "the completions", []bool{isDone}, true)
+}
+
+func TestNextReplicaTakesOverASliceWithoutLevel0(t *testing.T) {
+	for name, causeTakeover := range map[string]func(p *testPartition){
+		"dead replica":  func(p *testPartition) { p.nodes[0].isStopped = true; p.runFor(2 * peerTimeout) },
+		"failed slice":  func(p *testPartition) { p.slices[0].done(errInjected); p.runFor(maxJobBackoff) },
+		"overdue slice": func(p *testPartition) { p.runFor(flushTimeout + 2*heartbeatInterval) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newSlicingPartition(t)
+			p.runFor(maxSliceAge + time.Second)
+			p.nodes[1].ObserveTail(testTenant, nil)
+			causeTakeover(p)
+			p.requireSlices(0, 1)
+			p.slices[1].done(nil)
+			p.runEvents()
+			p.requireHoldings([]int{1, 2}, 0, 0)
+		})
+	}
+}
+
+func TestReplicasProbeWithOneSmallSliceDuringAnOutage(t *testing.T) {
+	p := newSlicingPartition(t)
+	p.runFor(maxSliceAge + time.Second)
+	const outageDuration = time.Minute
+	for failedCount, elapsed := 0, time.Duration(0); elapsed < outageDuration; elapsed += time.Second {
+		for _, started := range p.slices[failedCount:] {
+			started.done(errInjected)
+			failedCount++
+		}
+		p.appendRecord(allRanks...)
+		p.runFor(time.Second)
+	}
+	p.requireOfferCounts(0, 0)
+	if limit := model.ReplicaCount * int(outageDuration/maxJobBackoff+3); len(p.slices) > limit {
+		t.Errorf("the replicas have started %d slices, expected at most %d", len(p.slices), limit)
+	}
+}
+
+func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
+	for name, causeFallback := range map[string]func(p *testPartition){
+		"permanent failure": func(p *testPartition) { p.slices[0].done(fmt.Errorf("%w: injected", ErrNeedsLevel0)) },
+		"full disk":         func(p *testPartition) { p.nodes[2].FallBackToLevel0() },
+		"stop":              func(p *testPartition) { p.nodes[0].Stop() },
+		"failure of a requested slice": func(p *testPartition) {
+			p.appendRecord(allRanks...)
+			p.nodes[2].RequestFlush(func() {})
+			p.runFor(time.Second)
+			p.slices[1].done(errInjected)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newSlicingPartition(t)
+			p.runFor(maxSliceAge + time.Second)
+			causeFallback(p)
+			header := p.appendRecord(1, 2)
+			p.runFor(fallbackTime - time.Second)
+			if p.nodes[1].GetRecord(header.ID) != nil {
+				t.Errorf("there are %d slices and %d flushes, expected a flush of the new record", len(p.slices), len(p.flushingRanks))
+			}
+		})
+	}
+}

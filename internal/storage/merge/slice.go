@@ -1,0 +1,179 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/sched"
+	"ringlog/internal/sched/checkpoint"
+	"ringlog/internal/storage/probe"
+	"ringlog/internal/storage/table"
+)
+
+// A slice is some records of a large tenant, which the replica that holds them encodes once. It sorts their entries in memory, and
+// asks the tenant's tables which of them are new. It reads no stored object, so a resent line costs what a new one does.
+//
+// Each kind of entry gets one sorted run for each day. New entries are checked, and copies spare. Those that no table covers are
+// left to compaction, in the fast encoding. Late entries within the horizon get no run of their own, because a commit of objects
+// that end at different times would rewrite several pages of the manifest.
+
+// drawsPerWorker bounds the search for a placement key, which then fails for one slice in about 3,000.
+const drawsPerWorker = 8
+
+// WriteSlice is the function that table.Service.PublishSlice calls. records describes the elements of slice.Source.
+func (m *Merger) WriteSlice(ctx context.Context, tenant string, records []Record, slice *table.Slice) (duplicateCount int64, _ error) {
+	section := Section{Summary: model.Section{Tenant: tenant, TimeRange: model.EmptyTimeRange}}
+	for _, record := range records {
+		section.addRecord(record)
+	}
+	job := Job{Inputs: []Input{{section}}, TimeRange: model.AllTime, IsDense: true, Class: sched.Round, slice: slice}
+	output, err := m.writeMerge(ctx, job, slice.NewObject)
+	return output.DuplicateCount, err
+}
+
+// sliceRun names a sorted run of a slice.
+type sliceRun struct {
+	kind table.Kind
+	day  int64
+}
+
+// sliceWriter is one attempt at a slice.
+type sliceWriter struct {
+	*localMerge
+	sorter *recordSorter
+	// entries holds the distinct entries in the order of a merge. rows is parallel to it.
+	entries []sortedEntry
+	rows    []table.Row
+	// objectRows is parallel to output.Objects.
+	objectRows [][]table.Row
+}
+
+// writeSlice uploads the objects of m.slice, and adds them to it.
+func (m *localMerge) writeSlice(ctx context.Context) error {
+	sorter, err := m.sortRecords(ctx, model.AllTime)
+	if err != nil {
+		return err
+	}
+	defer sorter.Close()
+	if len(m.output.MissingRecords) > 0 {
+		return m.output.MissingRecords[0].NewMissingError()
+	}
+	w := sliceWriter{localMerge: m, sorter: sorter}
+	if err := w.computeRows(ctx); err != nil {
+		return err
+	}
+	var kinds []table.Kind
+	if err := m.slot.RunBlocking(ctx, func() (err error) {
+		kinds, err = m.slice.ClaimRows(ctx, w.rows)
+		return err
+	}); err != nil {
+		return err
+	}
+	indexesByRun := map[sliceRun][]uint32{}
+	for index, sorted := range w.entries {
+		run := sliceRun{kinds[index], GetDay(sorter.entries[sorted.index].Timestamp)}
+		indexesByRun[run] = append(indexesByRun[run], uint32(index))
+	}
+	placementKey := m.findOwnPlacementKey(m.Inputs[0][0].Summary.Tenant)
+	for _, run := range slices.SortedFunc(maps.Keys(indexesByRun), func(a, b sliceRun) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.day, b.day))
+	}) {
+		template := catalog.Object{
+			SortedRun: max(m.environment.Random(), 1), CreatedAt: m.environment.Now().Unix(),
+			IsChecked: run.kind == table.KindNew, IsSpare: run.kind == table.KindCopy, IsDense: run.kind != table.KindUnchecked,
+		}
+		if template.IsDense {
+			template.PlacementKey = placementKey
+		}
+		for indexes := indexesByRun[run]; len(indexes) > 0; {
+			if indexes, err = w.writeObject(ctx, template, indexes); err != nil {
+				return err
+			}
+		}
+	}
+	if err := m.sendUploadBatch(ctx); err != nil {
+		return err
+	}
+	for index, object := range m.output.Objects {
+		object.IsSealed = isFinishedSpareObject(&object)
+		m.slice.AddObject(object, w.objectRows[index])
+	}
+	m.output.DuplicateCount = sorter.duplicateCount
+	return nil
+}
+
+// computeRows sets w.entries and w.rows.
+func (w *sliceWriter) computeRows(ctx context.Context) error {
+	sorter := w.sorter
+	w.entries, w.rows = make([]sortedEntry, 0, len(sorter.entries)), make([]table.Row, 0, len(sorter.entries))
+	var hasher table.Hasher
+	var key model.StreamKey
+	for streamIndex, stream := range sorter.streams {
+		key = append(key[:0], stream.key...)
+		hasher.SetKey(key)
+		for _, index := range sorter.sortEntries(stream.indexes) {
+			w.entries, w.rows = append(w.entries, sortedEntry{uint32(streamIndex), index}), append(w.rows, hasher.ComputeRow(&sorter.entries[index]))
+			if len(w.rows)%rowsPerCheckpoint == 0 {
+				if err := w.slot.Checkpoint(ctx); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// rowsPerCheckpoint takes about a tenth of a millisecond for ordinary lines.
+const rowsPerCheckpoint = 64
+
+// sortedEntry holds indexes of recordSorter.streams and recordSorter.entries.
+type sortedEntry struct{ stream, index uint32 }
+
+// writeObject uploads the first of indexes, which select from w.entries, as one object like template. It returns the others.
+func (w *sliceWriter) writeObject(ctx context.Context, template catalog.Object, indexes []uint32) (remaining []uint32, err error) {
+	writer := block.NewObjectWriter(w.buffer, w.budget.GetWriterOptions(template.IsDense))
+	writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
+	rows, firstArrival := make([]table.Row, 0, len(indexes)), int64(math.MaxInt64)
+	var run model.Run
+	for len(indexes) > 0 && (len(rows) == 0 || writer.Size() < w.budget.ObjectBytes && !writer.IsIndexFull()) {
+		stream := w.entries[indexes[0]].stream
+		run.Key, run.Entries = append(run.Key[:0], w.sorter.streams[stream].key...), run.Entries[:0]
+		for size := 0; size < sortedRunBytes && len(indexes) > 0 && w.entries[indexes[0]].stream == stream; indexes = indexes[1:] {
+			entry := &w.sorter.entries[w.entries[indexes[0]].index]
+			run.Entries, rows = append(run.Entries, *entry), append(rows, w.rows[indexes[0]])
+			firstArrival, size = min(firstArrival, entry.GetLastArrival()), size+sortedEntryBytes+len(entry.Line)+len(entry.Metadata)
+		}
+		if err := cmp.Or(writer.WriteRun(run), w.memory.reserveLabels(w.sorter.keyBytes+writer.GetLabelBytes()), w.slot.Checkpoint(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	template.IsPublishedOnTime = w.isOnTime(firstArrival)
+	w.objectRows = append(w.objectRows, rows)
+	w.buffer, err = w.uploadObject(ctx, writer, template)
+	return indexes, err
+}
+
+// isOnTime returns catalog.Object.IsPublishedOnTime. firstArrival is the earliest of the entries' last arrivals.
+func (m *Merger) isOnTime(firstArrival int64) bool {
+	return firstArrival >= m.environment.Now().Add(-probe.MaxCopyDelay).UnixMicro()
+}
+
+// findOwnPlacementKey returns a random key whose objects searches read on this node, or 0 if that is no worker of tenant. The commit
+// then has a worker read the objects from the bucket.
+func (m *Merger) findOwnPlacementKey(tenant string) uint64 {
+	isWorker := map[model.NodeID]bool{}
+	for drawCount := 0; drawCount < drawsPerWorker*(len(isWorker)+1); drawCount++ {
+		key := max(m.environment.Random(), 1)
+		node, _ := m.config.GetPlacementNode(tenant, key)
+		if isWorker[node] = true; node == m.config.NodeID {
+			return key
+		}
+	}
+	return 0
+}
