@@ -44,7 +44,7 @@ func TestQueriesAreLimitedListedAndCanceledThroughOtherNodes(t *testing.T) {
 	client.get("labels").requireStatus(http.StatusOK, "app")
 
 	// Each line takes milliseconds, so the query runs until it is canceled.
-	const slowQuery = `{app="a"} | line_format "{{ repeat 5000 __line__ }}" |~ "(\\w*[a-z]){60}#"`
+	const slowQuery = `{app="a"} | line_format "{{ repeat 5000 __line__ }}" |~ "(\\w*[a-z]){60}\\W"`
 	token, result := client.createToken("acme", "read"), make(chan response, 1)
 	go func() {
 		answer, _ := cluster.getClient(t, 1, "").withToken(token).trySend(http.MethodGet, lokiAPIPath+"query_range?"+encodeParameters("query="+slowQuery, "since=2h"), nil)
@@ -66,7 +66,7 @@ func TestQueriesAreLimitedListedAndCanceledThroughOtherNodes(t *testing.T) {
 	waitUntil(t, "the next query is admitted", func() bool { return strings.Contains(string(client.get("labels").body), "success") })
 	cluster.runAdmin(t, "query", "cancel", id).requireExit(1, "not running")
 	cluster.runAdmin(t, "query", "cancel", "7").requireExit(1, "not a query ID")
-	requireEqual(t, true, strings.Contains(cluster.readNodeLog(t, 1), fmt.Sprintf(`msg="slow query" id=%s tenant=acme actor=token:%s status=409`, id, token.ID)))
+	requireEqual(t, true, strings.Contains(cluster.readNodeLog(t, 0)+cluster.readNodeLog(t, 1)+cluster.readNodeLog(t, 2), fmt.Sprintf(`msg="slow query" id=%s tenant=acme actor=token:%s status=409`, id, token.ID)))
 	cluster.Nodes[2].Kill()
 	cluster.runAdmin(t, "query", "list").requireExit(0, "did not answer: [node-2]")
 }

@@ -31,6 +31,7 @@ var scenarios = map[string]string{
 	"slow-link":           "nodes=6 rate=20000 duration=3m fault=link=300ms:rank0@1m+90s grace=10s",
 	"slow-bucket":         "nodes=6 rate=30000 duration=4m fault=slow:bucket@30s",
 	"bucket-outage":       "nodes=6 rate=15000 duration=9m fault=pause:bucket@210s+3m",
+	"stall":               "nodes=3 rate=12000 duration=3m fault=pause:bucket@50s+25s grace=55s relax-searches=true",
 	"long-burst":          "nodes=6 duration=20m",
 	"long-burst-kill":     "nodes=10 duration=20m fault=kill:rank0@16m",
 	"overload-1.5x":       "nodes=6 rate=60000 duration=4m noise-start=30s noise-duration=2m expect-overload=true",

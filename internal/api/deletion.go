@@ -23,7 +23,7 @@ import (
 
 func (s *server) registerDeletionRoutes() {
 	handle := func(method string, serve tenantHandler) {
-		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, withRequestTimes(s.auditTenantChanges(s.admitRead(serve))))
+		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, withRequestTimes(s.auditTenantChanges(s.admitRead(false, serve))))
 	}
 	handle(http.MethodGet, reauthorizeResponse(s.serveDeleteRequestList))
 	handle(http.MethodPost, s.withTenantBaseVersion(s.serveDeleteRequest))

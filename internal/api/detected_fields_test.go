@@ -21,7 +21,7 @@ import (
 
 // runAdmitted calls serve with the context of an admitted read request.
 func runAdmitted(t *testing.T, s *server, serve func(ctx context.Context) error) error {
-	return s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
+	return s.admitRead(false, func(_ http.ResponseWriter, request *http.Request, _ string) error {
 		return serve(request.Context())
 	})(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), "acme")
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"ringlog/internal/clock"
-	"ringlog/internal/query/admission"
 	"ringlog/internal/query/control"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/sched"
@@ -23,9 +22,6 @@ import (
 
 // maxFormBytes limits the body of a read request.
 const maxFormBytes = 1 << 20
-
-// A query over more than maxSearchRange is heavy.
-const maxSearchRange = 2 * time.Hour
 
 // parameters reads the parameters of a request. It keeps the first error in err, which the caller checks once after
 // reading all values. An empty value means that the parameter is absent.
@@ -130,9 +126,6 @@ func (p *parameters) getRange(defaultSince time.Duration) (start, end int64) {
 		p.fail("end (%s) must not be before start (%s)", formatTime(end), formatTime(start))
 	}
 	p.err = cmp.Or(p.err, control.CheckRange(p.ctx, start, end))
-	if uint64(end-start) > uint64(maxSearchRange) {
-		admission.MarkHeavy(p.ctx)
-	}
 	return start, end
 }
 

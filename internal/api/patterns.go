@@ -12,7 +12,7 @@ import (
 	"ringlog/internal/logql/patterns"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
-	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/status"
@@ -78,7 +78,7 @@ func (s *server) countLevels(parameters *parameters, request metrics.Request, es
 		return parameters.err
 	}
 	if isHeavyPlan(request.Query.Metric) {
-		admission.MarkHeavy(parameters.ctx)
+		control.MarkHeavy(parameters.ctx)
 	}
 	// A window excludes its start and includes its end.
 	request.Steps.Start, request.Steps.End = request.Steps.Start+step-1, request.Steps.End-1

@@ -12,7 +12,6 @@ import (
 	"ringlog/internal/labelpolicy"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/admission"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/status"
@@ -96,9 +95,6 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 	if parameters.err != nil {
 		return parameters.err
 	}
-	if err := admission.PredictCost(request.Context(), time.Duration(end-start), parameters.values.Get("query"), parameters.values.Get("limit")); err != nil {
-		return err
-	}
 	if query.Metric != nil {
 		steps := parameters.getSteps(start, end)
 		if parameters.err != nil {
@@ -157,9 +153,6 @@ func (s *server) serveInstantQuery(writer http.ResponseWriter, request *http.Req
 }
 
 func (s *server) serveMetricQuery(writer http.ResponseWriter, request *http.Request, metricRequest metrics.Request) error {
-	if isHeavyPlan(metricRequest.Query.Metric) {
-		admission.MarkHeavy(request.Context())
-	}
 	metricRequest.SkipsCachedResults = request.Header.Get("Cache-Control") == "no-cache"
 	result, err := s.Querier.Metrics.QueryMetric(request.Context(), metricRequest)
 	if err != nil {

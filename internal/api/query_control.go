@@ -7,33 +7,18 @@ import (
 	"strings"
 
 	"ringlog/internal/query/control"
-	"ringlog/internal/tenant"
 )
 
-// newQueryHandler wraps the handler of a read request in all steps that it shares with others.
-func (s *server) newQueryHandler(serve tenantHandler) tenantHandler {
-	// scheduleResponse keeps the end of a response until the query no longer counts against max_concurrent_queries.
-	return s.admitRead(s.scheduleResponse(s.controlQuery(reauthorizeResponse(serve))))
-}
-
 // controlQuery wraps a handler that admitRead calls. It applies the tenant's limits, and shows the request to operators.
-func (s *server) controlQuery(serve tenantHandler) tenantHandler {
+func (s *server) controlQuery(actor string, isHeavy bool, serve tenantHandler) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
 		path, form := request.URL.Path, request.Form
-		description := control.Description{
-			Tenant: tenantID, Actor: getActor(request), FormatRequest: func() string { return formatRequest(path, form) },
-		}
-		execute := func(ctx context.Context) error { return serve(writer, request.WithContext(ctx), tenantID) }
+		description := control.Description{Tenant: tenantID, Actor: actor, FormatRequest: func() string { return formatRequest(path, form) }}
 		return s.Queries.RunQuery(request.Context(), description, func(ctx context.Context) error {
-			if maxCount := control.GetLimits(ctx).MaxConcurrentCount; maxCount > 0 {
-				return s.Admission.RunWithinLimit(ctx, tenantID, maxCount, func(ctx context.Context) error {
-					if err := tenant.Reauthorize(ctx); err != nil {
-						return err
-					}
-					return execute(ctx)
-				})
+			if isHeavy {
+				control.MarkHeavy(ctx)
 			}
-			return execute(ctx)
+			return serve(writer, request.WithContext(ctx), tenantID)
 		})
 	}
 }

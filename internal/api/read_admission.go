@@ -1,16 +1,17 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/memory"
-	"ringlog/internal/query/admission"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
@@ -27,18 +28,14 @@ const (
 )
 
 // admitRead charges a read request to its tenant, from its first byte to the last byte of its response. Each step is
-// cheaper than the next, so a refusal costs little.
-func (s *server) admitRead(serve tenantHandler) tenantHandler {
+// cheaper than the next, so a refusal costs little. isHeavy is as in control.MarkHeavy.
+func (s *server) admitRead(isHeavy bool, serve tenantHandler) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-		ctx, err := s.Admission.Admit(plan.WithQueryStart(request.Context()), tenantID)
-		if err != nil {
-			return err
-		}
-		defer admission.MarkFinished(ctx)
-		ctx, releaseMemory := memory.WithResponseScope(ctx)
+		ctx, releaseMemory := memory.WithResponseScope(withReadRequest(request.Context(), tenantID))
 		defer releaseMemory()
-		request = request.WithContext(context.WithValue(ctx, slotRequestKey{}, sched.Request{Class: sched.Search, Tenant: tenantID, Priority: requestPriority}))
-		if err := s.reserveQueryMemory(writer, request, tenantID); err != nil {
+		request = request.WithContext(ctx)
+		err := s.reserveQueryMemory(writer, request, tenantID, isHeavy)
+		if err != nil {
 			return err
 		}
 		if err = tenant.Reauthorize(ctx); err == nil {
@@ -53,27 +50,38 @@ func (s *server) admitRead(serve tenantHandler) tenantHandler {
 
 type slotRequestKey struct{}
 
-// getSlotRequest takes the context of a request that admitRead has admitted.
+// withReadRequest starts the query timeout, and makes the request's steps take the CPU slots of tenantID.
+func withReadRequest(ctx context.Context, tenantID string) context.Context {
+	slotRequest := sched.Request{Class: sched.Search, Tenant: tenantID, Priority: requestPriority}
+	return context.WithValue(plan.WithQueryStart(ctx, time.Now()), slotRequestKey{}, slotRequest)
+}
+
+// getSlotRequest takes a context that is derived from a result of withReadRequest.
 func getSlotRequest(ctx context.Context) sched.Request {
 	request, _ := ctx.Value(slotRequestKey{}).(sched.Request)
 	return request
 }
 
-// reserveQueryMemory reads the request's form, and waits for the memory of the queries in it.
-func (s *server) reserveQueryMemory(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	ctx := request.Context()
+// readForm is parseParameters for the first reading of request. The caller must release the reservation, which covers the form.
+func (s *server) readForm(writer http.ResponseWriter, request *http.Request, tenantID string) (*parameters, *memory.Reservation) {
 	body := &chargedBody{ReadCloser: request.Body, tenantID: tenantID, reservation: s.Memory.NewReservation(memory.QueuedQuery, tenantID)}
-	defer body.reservation.Release()
 	if err := body.chargeBytes(measureRequestHead(request)); err != nil {
-		return err
+		return &parameters{err: err}, body.reservation
 	}
 	request.Body = body
 	parameters := s.parseParameters(writer, request)
-	if body.err != nil {
-		return body.err
-	}
+	parameters.err = cmp.Or(body.err, parameters.err)
+	return parameters, body.reservation
+}
+
+// reserveQueryMemory reads the request's form, and waits for the memory of the queries in it.
+func (s *server) reserveQueryMemory(writer http.ResponseWriter, request *http.Request, tenantID string, isHeavy bool) error {
+	ctx := request.Context()
+	parameters, formMemory := s.readForm(writer, request, tenantID)
+	defer formMemory.Release()
 	size, maxBytes := int64(0), s.Memory.GetMaxBytes(memory.Query)
-	for _, text := range slices.Concat(parameters.values["query"], parameters.values["match[]"], parameters.values["match"]) {
+	values := parameters.values
+	for _, text := range slices.Concat(values["query"], values["match[]"], values["match"], values["label_policy"]) {
 		parameters.runInSlot(func() error {
 			// The limits of package syntax bound one text.
 			size += min(syntax.EstimateMemory(text), maxBytes)
@@ -87,18 +95,15 @@ func (s *server) reserveQueryMemory(writer http.ResponseWriter, request *http.Re
 	if parameters.err != nil {
 		return parameters.err
 	}
-	size += baseQueryBytes + body.reservation.GetBytes()
+	size += baseQueryBytes + formMemory.GetBytes()
 	waitContext, cancel := context.WithTimeoutCause(ctx, s.QueryTimeout, errQueryQueueTimeout)
 	defer cancel()
 	reservation, err := s.Memory.Reserve(waitContext, memory.Request{Class: memory.Query, Tenant: tenantID, Bytes: size, Priority: size})
 	reservation.ReleaseAfterResponse(ctx)
 	// The limit on each tenant's heavy queries does not keep those of many tenants from holding all of this memory for minutes.
-	admission.SetHeavyCheck(ctx, func() error {
-		if reservation.IsDepletingProtectedPart() {
-			return errNoMemoryForHeavyQuery
-		}
-		return nil
-	})
+	if isHeavy && reservation.IsDepletingProtectedPart() {
+		return errNoMemoryForHeavyQuery
+	}
 	return err
 }
 

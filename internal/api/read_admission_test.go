@@ -20,15 +20,27 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
+	"ringlog/internal/query/forward"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
+	"ringlog/internal/tenant"
 )
 
 func newAdmissionServer(t *testing.T) *server {
+	getLimits := func(string) tenant.Limits { return tenant.DefaultLimits }
+	gate := admission.NewGate(func(string) int { return tenant.DefaultLimits.Query.MaxConcurrentCount }, nil)
 	return newServer(Config{
 		Registry: prometheus.NewRegistry(), Clock: clock.System, Scheduler: sched.New(1), QueryTimeout: time.Minute,
-		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
+		Memory:  memorytest.NewManager(t, memorytest.MinLimitBytes),
+		Queries: &control.Registry{SlowThreshold: time.Hour, GetLimits: getLimits}, Forwarding: forward.New(forward.Config{Gate: gate}),
 	})
+}
+
+// newTestQueryHandler returns serve with all steps of a query that follow its authorization.
+func newTestQueryHandler(s *server, serve tenantHandler) tenantHandler {
+	s.queryHandlers["/"] = serve
+	return s.newForwardingHandler("/")
 }
 
 // startRead starts a request that runs until the test ends, and returns its status if it was refused quickly, or else 0.
@@ -37,7 +49,7 @@ func startRead(t *testing.T, s *server, tenantID string, values url.Values) (cod
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	result := make(chan error, 1)
 	go func() {
-		result <- s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
+		result <- s.admitRead(false, func(_ http.ResponseWriter, request *http.Request, _ string) error {
 			<-request.Context().Done()
 			return request.Context().Err()
 		})(httptest.NewRecorder(), request, tenantID)
@@ -53,19 +65,16 @@ func TestExcessReadsAreRefusedForTheirTenantOnly(t *testing.T) {
 	costlySelector := `{app=~"` + strings.Repeat(`\\w{1000}`, 10) + `"}`
 	for name, test := range map[string]struct {
 		values   url.Values
-		interval time.Duration
 		expected status.Code
 	}{
-		"late searches":  {url.Values{"query": {`{app="web"}`}}, 100 * time.Millisecond, status.RateLimited},
-		"waiting texts":  {url.Values{"query": {costlySelector + strings.Repeat(" ", 60_000)}}, 0, status.RateLimited},
-		"many selectors": {url.Values{"match[]": slices.Repeat([]string{costlySelector}, 10)}, 0, status.InvalidArgument},
+		"waiting texts":  {url.Values{"query": {costlySelector + strings.Repeat(" ", 60_000)}}, status.RateLimited},
+		"many selectors": {url.Values{"match[]": slices.Repeat([]string{costlySelector}, 10)}, status.InvalidArgument},
 	} {
 		s := newAdmissionServer(t)
 		synctest.Test(t, func(t *testing.T) {
 			var actual status.Code
 			for count := 0; actual == 0 && count < 50+sched.GetCoreCount(); count++ {
 				actual = startRead(t, s, "busy", test.values)
-				time.Sleep(test.interval)
 			}
 			if otherCode := startRead(t, s, "other", nil); actual != test.expected || otherCode != 0 {
 				t.Errorf("%s: expected the statuses %d and 0, actual %d and %d", name, test.expected, actual, otherCode)
@@ -80,10 +89,7 @@ func TestHeavyQueriesOfManyTenantsLeaveMemoryForSearches(t *testing.T) {
 		var runningCount, refusedCount atomic.Int64
 		start := func(tenantID string, isHeavy bool) {
 			go func() {
-				err := s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
-					if isHeavy {
-						admission.MarkHeavy(request.Context())
-					}
+				err := s.admitRead(isHeavy, func(_ http.ResponseWriter, request *http.Request, _ string) error {
 					runningCount.Add(1)
 					<-request.Context().Done()
 					return request.Context().Err()
@@ -101,7 +107,7 @@ func TestHeavyQueriesOfManyTenantsLeaveMemoryForSearches(t *testing.T) {
 		heavyRefusedCount := refusedCount.Load()
 		start("other", false)
 		start("tenant0", false)
-		if runningCount.Load() != heavyCount+2 || heavyRefusedCount > heavyCount*2/3 || refusedCount.Load() != heavyRefusedCount {
+		if runningCount.Load()+heavyRefusedCount != heavyCount+2 || heavyRefusedCount > heavyCount*2/3 || refusedCount.Load() != heavyRefusedCount {
 			t.Errorf("%d of %d queries have started; %d were refused, of which %d are heavy",
 				runningCount.Load(), heavyCount+2, refusedCount.Load(), heavyRefusedCount)
 		}
@@ -111,14 +117,14 @@ func TestHeavyQueriesOfManyTenantsLeaveMemoryForSearches(t *testing.T) {
 func TestStalledReaderHoldsItsResultUntilAnotherTenantWaits(t *testing.T) {
 	s := newAdmissionServer(t)
 	resultRequest := memory.Request{Class: memory.LogResult, Tenant: "stalled", Bytes: s.Memory.GetMaxBytes(memory.LogResult)}
-	serve := s.admitRead(s.scheduleResponse(func(writer http.ResponseWriter, request *http.Request, _ string) error {
+	serve := newTestQueryHandler(s, func(writer http.ResponseWriter, request *http.Request, _ string) error {
 		reservation, err := s.Memory.Reserve(request.Context(), resultRequest)
 		reservation.ReleaseAfterResponse(request.Context())
 		for chunk := make([]byte, 1<<20); err == nil; {
 			_, err = writer.Write(chunk)
 		}
 		return err
-	}))
+	})
 	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { _ = serve(writer, request, "stalled") }))
 	defer listener.Close()
 	response, err := http.Get(listener.URL)

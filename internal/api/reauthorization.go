@@ -123,6 +123,11 @@ func reauthorizeResponse(serve tenantHandler) tenantHandler {
 	}
 }
 
+// withheldResponseError is the error of a reauthorizedWriter that has sent nothing.
+type withheldResponseError struct{ error }
+
+func (e withheldResponseError) Unwrap() error { return e.error }
+
 // reauthorizedWriter discards the response if reauthorize fails.
 type reauthorizedWriter struct {
 	http.ResponseWriter
@@ -140,7 +145,7 @@ func (w reauthorizedWriter) WriteHeader(statusCode int) {
 
 func (w reauthorizedWriter) Write(data []byte) (int, error) {
 	if err := w.reauthorize(); err != nil {
-		return 0, err
+		return 0, withheldResponseError{err}
 	}
 	return w.ResponseWriter.Write(data)
 }

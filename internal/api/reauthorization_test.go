@@ -5,9 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
-	"ringlog/internal/query/control"
 	"ringlog/internal/require"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
@@ -17,6 +15,10 @@ func TestReadThatOutlastsItsAuthorizationSendsNothing(t *testing.T) {
 	for name, respond := range map[string]handler{
 		"body": func(writer http.ResponseWriter, request *http.Request) error {
 			return writeJSON(writer, request, "secret")
+		},
+		"several chunks": func(writer http.ResponseWriter, request *http.Request) error {
+			_, err := writer.Write(make([]byte, 3*scheduledChunkBytes))
+			return err
 		},
 		"status": func(writer http.ResponseWriter, _ *http.Request) error {
 			writeJSONText(writer, http.StatusBadRequest, "secret")
@@ -30,10 +32,7 @@ func TestReadThatOutlastsItsAuthorizationSendsNothing(t *testing.T) {
 			ctx := tenant.WithReauthorization(t.Context(), func(context.Context) error { return revocation })
 			recorder, request := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
 			request.Header.Set("Accept-Encoding", "gzip")
-			s := newAdmissionServer(t)
-			s.Queries = &control.Registry{}
-			s.Queries.SlowThreshold, s.Queries.GetLimits = time.Hour, func(string) tenant.Limits { return tenant.Limits{} }
-			err := s.newQueryHandler(func(writer http.ResponseWriter, request *http.Request, _ string) error {
+			err := newTestQueryHandler(newAdmissionServer(t), func(writer http.ResponseWriter, request *http.Request, _ string) error {
 				revocation = status.Errorf(status.Unauthenticated, "the token is revoked")
 				return respond(writer, request)
 			})(recorder, request, "acme")

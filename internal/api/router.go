@@ -20,5 +20,5 @@ func (s *server) HandleQuery(path string, serve module.TenantHandler) { s.handle
 
 // HandleTenantRead implements module.Router.
 func (s *server) HandleTenantRead(pattern string, serve module.TenantHandler) {
-	s.handleTenant(pattern, tenant.ScopeRead, s.newQueryHandler(serve))
+	s.handleQuery(pattern, serve)
 }

@@ -22,8 +22,8 @@ import (
 	"ringlog/internal/module"
 	"ringlog/internal/oidcauth"
 	"ringlog/internal/query"
-	"ringlog/internal/query/admission"
 	"ringlog/internal/query/control"
+	"ringlog/internal/query/forward"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/receipt"
 	"ringlog/internal/ring"
@@ -86,8 +86,8 @@ type Config struct {
 	FirstClusterID string
 	// ConfirmSettings is propagation.Service.ConfirmChanges.
 	ConfirmSettings func(ctx context.Context) error
-	// Admission defaults to a controller without other nodes.
-	Admission *admission.Controller
+	// Forwarding gets the handler's queries, and runs those of its own tenants through the handler.
+	Forwarding *forward.Service
 	// Clock defaults to clock.System.
 	Clock        clock.Source
 	Scheduler    *sched.Scheduler
@@ -109,6 +109,8 @@ type server struct {
 	routes          []string
 	bulkRequestLock *semaphore.Weighted
 	refusals        refusalPacer
+	// queryHandlers holds the handlers of handleQuery by forward.Query.Route.
+	queryHandlers map[string]tenantHandler
 }
 
 // A handler either writes a response and returns nil, or returns an error and writes nothing.
@@ -127,10 +129,10 @@ func ListRoutes(modules ...module.Module) []string {
 
 func newServer(config Config) *server {
 	config.Clock = cmp.Or(config.Clock, clock.System)
-	config.Admission = cmp.Or(config.Admission, admission.NewController())
 	s := &server{
 		Config:          config,
 		mux:             http.NewServeMux(),
+		queryHandlers:   map[string]tenantHandler{},
 		bulkRequestLock: semaphore.NewWeighted(1),
 		requestDuration: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "ringlog_http_request_duration_seconds",
@@ -143,6 +145,9 @@ func newServer(config Config) *server {
 		if feature.RegisterRoutes != nil {
 			feature.RegisterRoutes(s)
 		}
+	}
+	if config.Forwarding != nil {
+		config.Forwarding.SetExecutor(s.executeQuery)
 	}
 	return s
 }
@@ -175,7 +180,7 @@ func (s *server) handleOperator(pattern string, serve handler, parameterNames ..
 // handleRead registers a path under lokiPrefix that takes its parameters from a URL query or a form.
 func (s *server) handleRead(path string, serve tenantHandler) {
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		s.handleTenant(method+" "+lokiPrefix+path, tenant.ScopeRead, s.newQueryHandler(serve))
+		s.handleQuery(method+" "+lokiPrefix+path, serve)
 	}
 }
 

@@ -35,7 +35,7 @@ func TestSuspendedHTTP2ReaderLosesItsResultWhenAnotherTenantWaits(t *testing.T) 
 	resultRequest := memory.Request{Class: memory.LogResult, Tenant: "stalled", Bytes: s.Memory.GetMaxBytes(memory.LogResult)}
 	var isSuspended atomic.Bool
 	isReserved := make(chan struct{})
-	serve := s.admitRead(s.scheduleResponse(func(writer http.ResponseWriter, request *http.Request, _ string) error {
+	serve := newTestQueryHandler(s, func(writer http.ResponseWriter, request *http.Request, _ string) error {
 		reservation, err := s.Memory.Reserve(request.Context(), resultRequest)
 		reservation.ReleaseAfterResponse(request.Context())
 		isSuspended.Store(true)
@@ -44,7 +44,7 @@ func TestSuspendedHTTP2ReaderLosesItsResultWhenAnotherTenantWaits(t *testing.T) 
 			_, err = writer.Write(chunk)
 		}
 		return err
-	}))
+	})
 	listener, err := httpserver.Listen(httpserver.ListenConfig{Address: "127.0.0.1:0", MemoryLimit: memorytest.MinLimitBytes})
 	if err != nil {
 		t.Fatal(err)

@@ -59,11 +59,7 @@ func (s *services) updateBackpressure(ctx context.Context) error {
 			Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation(),
 			CoreCount: sched.GetCoreCount(), ReadBacklogs: s.ingester.GetLargeBacklogs,
 		}
-		laggingTenants := s.distributor.Backpressure.Update(load)
-		s.scheduler.SetLaggingTenants(laggingTenants)
-		for tenant := range laggingTenants {
-			s.admission.ReportLag(tenant)
-		}
+		s.distributor.Backpressure.Update(load)
 	}
 	return nil
 }

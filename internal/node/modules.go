@@ -19,6 +19,7 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.tables.RegisterMethods, Run: s.tables.Run},
 		{RegisterMethods: s.registerProbeObjectMethod},
 		{RegisterMethods: s.registerOnboardingMethods},
+		{RegisterMethods: s.forwarding.RegisterMethods},
 		{RegisterMethods: s.registerQueryControlMethods, RegisterRoutes: s.registerQueryControlRoutes},
 		{RegisterMethods: s.registerAuditMethod, RegisterRoutes: s.audit.RegisterRoutes, Run: s.audit.Run},
 		{RegisterMethods: s.ruler.RegisterMethods, RegisterRoutes: s.ruler.RegisterRoutes, Run: s.ruler.Run, DeleteTenant: s.ruler.DeleteTenant},

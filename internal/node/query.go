@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	"ringlog/internal/block"
@@ -8,6 +9,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/diskcache"
+	"ringlog/internal/query/forward"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/recent"
 	"ringlog/internal/vfs"
@@ -65,4 +67,27 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 	}
 	config.GetUnrecordedTimeCorrection = s.rings.GetUnrecordedTimeCorrection
 	return query.New(config)
+}
+
+var errStopping = errors.New("the node is stopping")
+
+func (n *node) newForwarding(s *services) *forward.Service {
+	return forward.New(forward.Config{
+		Gate: s.gate, Registerer: n.registry, ListOwners: s.listQueryOwners, Self: s.server.GetPeer(), Client: s.client, Peers: s.peers,
+		CheckReadiness: func() error {
+			if n.lifetime.Err() != nil {
+				return errStopping
+			}
+			return s.CheckReadiness()
+		},
+	})
+}
+
+// listQueryOwners is forward.Config.ListOwners.
+func (s *services) listQueryOwners(tenantID string) (owners []model.Peer) {
+	const candidateCount = 3
+	if s.versions.IsActive(forward.Feature) {
+		owners = s.selector.ListOwners(tenantID, candidateCount)
+	}
+	return owners
 }

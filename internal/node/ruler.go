@@ -28,20 +28,19 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 }
 
 // runRuleQuery charges the tenant as the HTTP API does for an instant query. ctx has a response scope.
+// One node evaluates all rules of a tenant, so its own gate sees all of them.
 func (s *services) runRuleQuery(ctx context.Context, tenantID, expression string, instant time.Time) (logql.Result, error) {
+	ticket := s.gate.Enqueue(tenantID, admission.ClassRule)
+	defer ticket.Release()
+	if err := ticket.Wait(ctx); err != nil {
+		return logql.Result{}, err
+	}
 	if err := s.propagation.CatchUp(ctx); err != nil {
 		return logql.Result{}, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx, err := s.admission.Admit(plan.WithQueryStart(ctx), tenantID)
-	if err != nil {
-		return logql.Result{}, err
-	}
-	defer admission.MarkFinished(ctx)
 	var result metrics.Result
 	description := control.Description{Tenant: tenantID, Actor: "ruler", FormatRequest: func() string { return expression }}
-	err = s.queries.RunQuery(ctx, description, func(ctx context.Context) (err error) {
+	err := s.queries.RunQuery(plan.WithQueryStart(ctx, time.Now()), description, func(ctx context.Context) (err error) {
 		result, err = s.runAdmittedQuery(ctx, tenantID, expression, instant.UnixNano())
 		return err
 	})
@@ -63,7 +62,7 @@ func (s *services) runAdmittedQuery(ctx context.Context, tenantID, expression st
 		return metrics.Result{}, err
 	}
 	if slices.ContainsFunc(query.Metric.Leaves(), (*logql.Leaf).ReadsLines) {
-		admission.MarkHeavy(ctx)
+		control.MarkHeavy(ctx)
 	}
 	return s.querier.Metrics.QueryMetric(ctx, metrics.Request{Tenant: tenantID, Query: query, Steps: logql.Steps{Start: instant, End: instant}})
 }

@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/query/admission"
 	"ringlog/internal/query/control"
 	"ringlog/internal/query/diskcache"
+	"ringlog/internal/query/forward"
 	"ringlog/internal/query/placement"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/recent"
@@ -92,7 +93,8 @@ type services struct {
 	recent       *recent.Service
 	querier      *query.Services
 	erasure      *erasure.Service
-	admission    *admission.Controller
+	gate         *admission.Gate
+	forwarding   *forward.Service
 	usage        *usage.Service
 	ruler        *ruler.Ruler
 	committer    *tenant.Committer
@@ -178,7 +180,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Scheduler: s.scheduler, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
-		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Admission: s.admission, Logger: s.logger, Registry: n.registry,
+		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Forwarding: s.forwarding, Logger: s.logger, Registry: n.registry,
 		Modules: modules, ConfirmSettings: s.propagation.ConfirmChanges, Committer: s.committer, Queries: s.queries, Audit: s.audit,
 		FirstClusterID: s.cluster.FirstID, Versions: s.versions, OIDC: s.oidc,
 	}))
@@ -314,7 +316,8 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		GetTime: s.clock.Now, GetLifecycle: s.tenants.GetLifecycle, Logger: s.logger, Registerer: n.registry,
 	})
 	s.queries = &control.Registry{NodeID: s.identity.ID, GetLimits: s.tenants.GetLimits, Logger: s.logger, SlowThreshold: n.config.SlowQueryThreshold}
-	s.admission = admission.NewClusterController(s.server, s.client, s.rings)
+	s.gate = admission.NewGate(func(tenantID string) int { return s.tenants.GetLimits(tenantID).Query.MaxConcurrentCount }, n.registry)
+	s.forwarding = n.newForwarding(s)
 	return nil
 }
 

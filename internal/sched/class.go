@@ -17,7 +17,9 @@ const (
 	Flush
 	// Round is the frequent publishing of a large tenant. Each delayed round makes all searches of the tenant more costly.
 	Round
-	// Search is query work that a user waits for. A slot that has computed for maxSearchTime continues as Scan.
+	// Search is query work that a user waits for. A slot that has computed for maxSearchTime continues as Scan. Its weight is
+	// far below that of Round: a line costs a search a hundred times as much until it is encoded, so searches that delay the
+	// encoding sustain their own overload.
 	Search
 	// Publish is all other publishing.
 	Publish
@@ -41,7 +43,7 @@ var classTable = [classCount]struct {
 	HeavyPush:  {"heavy_push", 100, 350 * time.Millisecond},
 	Flush:      {"flush", 65, 0},
 	Round:      {"round", 65, 0},
-	Search:     {"search", 110, 330 * time.Millisecond},
+	Search:     {"search", 20, 60 * time.Millisecond},
 	Publish:    {"publish", 14, 0},
 	Scan:       {"scan", 5, 0},
 	Compaction: {"compaction", 6, 0},

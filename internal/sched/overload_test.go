@@ -131,7 +131,7 @@ func (m *overloadModel) startMonitor(ctx context.Context) {
 		load.Saturation += weight * (busyShare - load.Saturation)
 		load.WriteShare += weight * (busyShare - searchShare - load.WriteShare)
 		load.PeerSaturation = load.Saturation
-		m.scheduler.SetLaggingTenants(m.backpressure.Update(load))
+		m.backpressure.Update(load)
 		return nil
 	})
 }
@@ -268,12 +268,9 @@ func TestFloodOfItsOwnSearchesLeavesTheBacklogOfABurstBounded(t *testing.T) {
 }
 
 func TestFloodOfSearchesRefusesNoBurstThatFitsAlone(t *testing.T) {
-	knownbug.Expect(t, "A flood of searches worsens an overload", "were refused", func() (err error) {
-		runOverloadModel(t, 0.9/1.1, 6, func(_ *testing.T, m *overloadModel) {
-			if result := m.runPeriod(admission.BurstFactor, 2*time.Minute); result.burstRefusals > 0 {
-				err = fmt.Errorf("writes of 0.9 cores were refused: %+v", result)
-			}
-		})
-		return err
+	runOverloadModel(t, 0.9/1.1, 6, func(t *testing.T, m *overloadModel) {
+		if result := m.runPeriod(admission.BurstFactor, 2*time.Minute); result.burstRefusals > 0 {
+			t.Errorf("writes of 0.9 cores were refused: %+v", result)
+		}
 	})
 }

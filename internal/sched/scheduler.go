@@ -62,8 +62,6 @@ type Scheduler struct {
 	// urgentTime is the integral over real time, including pauses, of the fraction of the slots that urgentCount tasks can fill.
 	urgentTime  time.Duration
 	urgentCount int
-	// laggingTenants is the argument of SetLaggingTenants.
-	laggingTenants map[string]bool
 }
 
 type classState struct {
@@ -98,14 +96,6 @@ func (s *Scheduler) Run(ctx context.Context, request Request, compute func(check
 	}
 	defer slot.Release()
 	return compute(func() error { return slot.Checkpoint(ctx) })
-}
-
-// SetLaggingTenants replaces the set of tenants whose publishing lacks CPU time. Their searches are charged laggingChargeFactor times
-// their time after shortSearchTime: each reads the backlog, and would take the time that can shrink it. The caller must not modify tenants.
-func (s *Scheduler) SetLaggingTenants(tenants map[string]bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.laggingTenants = tenants
 }
 
 // GetQueueDelay returns the mean time for which the present waiters of class have waited, or 0 if there is none.
@@ -191,11 +181,11 @@ func (s *Scheduler) grantSlots() {
 	}
 }
 
-func (s *Scheduler) chargeClass(class Class, duration, chargeFactor time.Duration) {
+func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
 	state := &s.classes[class]
 	state.slotTime += duration
 	// One tenant's overrun must not suspend its whole class for a multiple of that time.
-	charge := class.getVirtualTime(chargeFactor * min(duration, overrunTimeout))
+	charge := class.getVirtualTime(min(duration, overrunTimeout))
 	// Flushes and rounds lend each other their weights, so that the share of pushes or searches does not change with each round.
 	if class == Flush && s.classes[Round].queue.CountWaiters() == 0 || class == Round && s.classes[Flush].queue.CountWaiters() == 0 {
 		charge /= 2

@@ -42,8 +42,8 @@ func measureShares(ctx context.Context, scheduler *Scheduler, duration time.Dura
 }
 
 // A search waits for its slowest task, and in a burst some node of it is always in a round.
-func TestSearchPrecedesARoundAndThenGetsHalfOfTheCore(t *testing.T) {
-	for duration, expected := range map[time.Duration]float64{300 * time.Millisecond: 1, 600 * time.Millisecond: 0.76} {
+func TestSearchPrecedesARoundAndThenYieldsToIt(t *testing.T) {
+	for duration, expected := range map[time.Duration]float64{55 * time.Millisecond: 1, 600 * time.Millisecond: 0.22} {
 		runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
 			// Time without competition must not use up the burst.
 			measureShares(t.Context(), scheduler, maxSearchTime/2, Request{Class: Search})

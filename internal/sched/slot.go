@@ -29,10 +29,6 @@ const (
 	// While both kinds wait, a tenant's searches of over shortSearchTime get longSearchWeight times the time of its short ones. Counting turns
 	// instead would make each step of some microseconds, such as a listing, wait for a whole timeSlice.
 	longSearchWeight = 2
-	// See Scheduler.SetLaggingTenants. The class and the tenant are both charged, so other tenants' searches keep their share.
-	laggingChargeFactor = 5
-	// firstLaggingLevelTime is the compute time at which a search of a lagging tenant first drops by a level. See getPriority.
-	firstLaggingLevelTime = shortSearchTime / 16
 )
 
 // Slot is the right to use one core. It belongs to one goroutine. The methods of a nil *Slot only observe cancellation.
@@ -143,10 +139,7 @@ func (s *Slot) GetComputeTime() time.Duration {
 // Under overload, the long ones are older than that limit. A search therefore also drops by one level at shortSearchTime, and by another
 // each time that its compute time has quadrupled. It follows all searches of higher levels, whatever their age.
 //
-// The scans of a lagging tenant send so many tasks that their first shortSearchTime alone can queue for seconds. Its searches therefore
-// start at higher levels, and drop at firstLaggingLevelTime and each time that their compute time has doubled.
-//
-// isDemoted reports whether the search has dropped by a level. The caller must hold the scheduler's mutex.
+// isDemoted reports whether the search has dropped by a level.
 func (s *Slot) getPriority() (priority int64, isDemoted bool) {
 	if s.request.Class != Search {
 		return s.request.Priority, false
@@ -155,14 +148,7 @@ func (s *Slot) getPriority() (priority int64, isDemoted bool) {
 	for levelEnd := shortSearchTime; s.computeTime >= levelEnd; levelEnd *= 4 {
 		postponement += levelPostponement
 	}
-	firstLevelTime := shortSearchTime
-	if s.scheduler.laggingTenants[s.request.Tenant] {
-		firstLevelTime = firstLaggingLevelTime
-	}
-	for levelEnd := shortSearchTime / 2; levelEnd >= firstLevelTime && levelEnd > s.computeTime; levelEnd /= 2 {
-		postponement -= levelPostponement
-	}
-	return s.request.Priority + int64(postponement), s.computeTime >= firstLevelTime
+	return s.request.Priority + int64(postponement), s.computeTime >= shortSearchTime
 }
 
 func (s *Slot) acquire(ctx context.Context) error {
@@ -194,18 +180,12 @@ func (s *Slot) chargeSlice() {
 	s.scheduler.advanceClock()
 	duration := s.scheduler.now - s.sliceStart
 	s.computeTime += duration
-	queue, chargeFactor := &s.scheduler.classes[s.request.Class].queue, time.Duration(1)
-	switch isShort, isLagging := s.computeTime-duration < shortSearchTime, s.scheduler.laggingTenants[s.request.Tenant]; {
-	case s.request.Class != Search:
-	case isShort && isLagging:
-		queue.AddPromotionCredit(s.tenant, duration/laggingChargeFactor)
-	case isShort:
+	queue := &s.scheduler.classes[s.request.Class].queue
+	if s.request.Class == Search && s.computeTime-duration < shortSearchTime {
 		queue.AddPromotionCredit(s.tenant, duration*longSearchWeight)
-	case isLagging:
-		chargeFactor = laggingChargeFactor
 	}
-	s.scheduler.chargeClass(s.request.Class, duration, chargeFactor)
-	queue.Release(s.tenant, 0, chargeFactor*duration)
+	s.scheduler.chargeClass(s.request.Class, duration)
+	queue.Release(s.tenant, 0, duration)
 }
 
 func (s *Slot) releaseIfHeld() {

@@ -35,7 +35,7 @@ func TestEveryFormatOpensWhole(t *testing.T) {
 		requireNoError(t, store.Refresh(t.Context()))
 		checkEqual(t, Overrides{
 			BaselineBytesPerSecond: 1e6, Retention: Duration(36 * time.Hour), MaxLineBytes: 4096, MaxMetadataBytes: 1024,
-			MaxMetadataPairs: 16, Spreading: SpreadRoundRobin,
+			MaxMetadataPairs: 16, Spreading: SpreadRoundRobin, MaxConcurrentQueries: defaultOverrides.MaxConcurrentQueries,
 		}, store.GetEffectiveValues("acme"))
 		checkEqual(t, directory == "v4", store.CheckTokensConfirmed() != nil)
 		actual, _ := store.content.Load().findToken(tokenID)

@@ -40,7 +40,7 @@ type QueryLimits struct {
 	// MaxLength bounds the time range of one query, and MaxBytes the uncompressed bytes that it scans.
 	MaxLength time.Duration
 	MaxBytes  int64
-	// MaxConcurrentCount applies to the whole cluster.
+	// MaxConcurrentCount applies to the whole cluster, and has a positive default.
 	MaxConcurrentCount int
 }
 
@@ -51,6 +51,7 @@ var defaultOverrides = Overrides{
 	MaxMetadataBytes:       64 << 10,
 	MaxMetadataPairs:       128,
 	Spreading:              SpreadLeastLoaded,
+	MaxConcurrentQueries:   64,
 }
 
 // DefaultLimits applies where neither the configuration file nor an override sets a value.

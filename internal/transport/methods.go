@@ -42,8 +42,11 @@ const (
 	ProcedureCountThroughTables = 462
 )
 
-// MethodRenewQueryLease gives a node its share of the tenants' query limits, in query/admission.
-var MethodRenewQueryLease = Method{ID: 490, Class: ClassControl}
+// Methods of query/forward, from cluster version 3. Earlier releases call the ID 490, and ignore its failure.
+var (
+	MethodRunQuery       = Method{ID: 470, Class: ClassQuery} // runRequest, runReply
+	MethodSendQueryChunk = Method{ID: 471, Class: ClassQuery} // chunkRequest, none
+)
 
 // Methods that operator commands call, in node. Only nodes with the ingester role handle them.
 var (

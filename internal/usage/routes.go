@@ -11,7 +11,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/module"
-	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/status"
 )
 
@@ -151,7 +151,7 @@ func (s *Service) serveOwnUsage(writer http.ResponseWriter, request *http.Reques
 	if selected.lastDay.Sub(selected.firstDay) >= maxTenantDayCount*dayDuration {
 		return status.Errorf(status.InvalidArgument, "the range from start to end may have at most %d days", maxTenantDayCount)
 	}
-	admission.MarkHeavy(request.Context())
+	control.MarkHeavy(request.Context())
 	selected.measuresOpenDay = true
 	days := []Row{}
 	if err := s.visitRows(request.Context(), selected, func(rows []Row) error {

@@ -62,3 +62,16 @@ func AddScannedBytes(ctx context.Context, byteCount int64) error {
 	running.cancel(err)
 	return err
 }
+
+// MarkHeavy records that the query of ctx, if there is one, may take far longer than a search. Its tasks then yield to searches.
+func MarkHeavy(ctx context.Context) {
+	if running := getRunningQuery(ctx); running != nil {
+		running.isHeavy.Store(true)
+	}
+}
+
+// IsHeavy reports whether MarkHeavy was called for the running query of ctx.
+func IsHeavy(ctx context.Context) bool {
+	running := getRunningQuery(ctx)
+	return running != nil && running.isHeavy.Load()
+}

@@ -19,7 +19,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
-	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
@@ -131,7 +131,7 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 	err := errOutdatedDeletions
 	for errors.Is(err, errOutdatedDeletions) {
 		query = &Query{
-			coordinator: c, tenant: request.Tenant, isHeavy: admission.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
+			coordinator: c, tenant: request.Tenant, isHeavy: control.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
 			deletions: c.GetDeletions(request.Tenant),
 		}
 		if len(request.Exclusions) > 0 {

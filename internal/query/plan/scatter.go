@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"ringlog/internal/model"
-	"ringlog/internal/query/admission"
 	"ringlog/internal/query/control"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -85,9 +84,6 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 	for index := range indexes {
 		indexes[index] = index
 	}
-	if admission.AddCost(ctx, s.estimateCost(indexes)); ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
 	queues := s.planQueues(indexes)
 	s.batchCount = len(queues)
 	s.durations.sampleCount = countSamples(queues)
@@ -148,7 +144,7 @@ func (s *scatter[Parameters, Result]) sumWeights(indexes []int) (weight int64) {
 }
 
 // estimateCost is sumWeights, but takes the part of a section outside Job.TimeRange as light. Otherwise a read of a few new
-// lines would count as a scan as soon as a burst's large sections span their timestamps.
+// lines would lose its priority as soon as a burst's large sections span their timestamps.
 func (s *scatter[Parameters, Result]) estimateCost(indexes []int) (weight int64) {
 	if s.job.TimeRange == nil || s.job.IsLight {
 		return s.sumWeights(indexes)

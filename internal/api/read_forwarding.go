@@ -1,0 +1,174 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/logql/pipeline"
+	"ringlog/internal/logql/syntax"
+	"ringlog/internal/query/admission"
+	"ringlog/internal/query/forward"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/status"
+	"ringlog/internal/tenant"
+)
+
+const (
+	// maxNarrowRange is the longest interval of rounds. A longer range can list most of a large tenant's unpublished data.
+	maxNarrowRange = 10 * time.Second
+	// A query over more than maxSearchRange is heavy.
+	maxSearchRange = 2 * time.Hour
+	// A log query with a limit above maxSearchLimit is a page of an export.
+	maxSearchLimit = 5000
+	// A query that needs more than maxClassifiedBytes to compile is costly in itself, so it is not compiled for its class.
+	maxClassifiedBytes = 1 << 20
+	// forwardingMargin lets the owner's query timeout expire first, so that its log and metrics have the right status.
+	forwardingMargin = time.Second
+)
+
+// forwardedHeaders are the only request headers that the handler of a query gets.
+var forwardedHeaders = []string{"Accept", "Accept-Encoding", "Cache-Control", encodingFlagsHeader}
+
+var wildcardPattern = regexp.MustCompile(`\{(\w+)`)
+
+// handleQuery registers an endpoint that changes nothing, and that the tenant's owner answers. The node that receives a request
+// authorizes it, before and after the query. Whatever restricts the query must therefore be in the request's form.
+func (s *server) handleQuery(pattern string, serve tenantHandler) {
+	_, route, _ := strings.Cut(pattern, " ")
+	s.queryHandlers[route] = serve
+	s.handleTenant(pattern, tenant.ScopeRead, s.newForwardingHandler(route))
+}
+
+func (s *server) newForwardingHandler(route string) tenantHandler {
+	wildcards := wildcardPattern.FindAllStringSubmatch(route, -1)
+	return reauthorizeResponse(func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+		request = request.WithContext(withReadRequest(request.Context(), tenantID))
+		parameters, formMemory := s.readForm(writer, request, tenantID)
+		defer formMemory.Release()
+		if parameters.err != nil {
+			return parameters.err
+		}
+		class, isHeavy := classifyQuery(parameters)
+		if parameters.err != nil {
+			return parameters.err
+		}
+		pathValues, header := url.Values{}, url.Values{}
+		for _, wildcard := range wildcards {
+			pathValues.Set(wildcard[1], request.PathValue(wildcard[1]))
+		}
+		for _, name := range forwardedHeaders {
+			header[http.CanonicalHeaderKey(name)] = request.Header.Values(name)
+		}
+		return s.forwardQuery(writer, request, forward.Query{
+			Tenant: tenantID, Route: route, Path: request.URL.EscapedPath(), PathValues: pathValues.Encode(),
+			Form: request.Form.Encode(), Header: header.Encode(), Class: class, IsHeavy: isHeavy,
+		})
+	})
+}
+
+func (s *server) forwardQuery(writer http.ResponseWriter, request *http.Request, query forward.Query) error {
+	response := &clientResponse{server: s, writer: writer, request: request, tenantID: query.Tenant}
+	// The timeout ends with the first chunk. It covers an owner that answers pings, but no queries.
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	timer := time.AfterFunc(s.QueryTimeout+forwardingMargin, func() { cancel(plan.NewTimeoutError(s.QueryTimeout)) })
+	defer timer.Stop()
+	last, err := s.Forwarding.Run(ctx, query, getActor(request), func(ctx context.Context, chunk forward.Chunk) error {
+		timer.Stop()
+		return response.writeChunk(ctx, chunk)
+	})
+	if err == nil {
+		err = response.writeChunk(request.Context(), last)
+	} else if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if err != nil && response.hasStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// classifyQuery estimates the cost of a read request from its parameters. It ignores invalid ones, which the handler refuses.
+// isHeavy is as in control.MarkHeavy.
+func classifyQuery(received *parameters) (_ admission.Class, isHeavy bool) {
+	var readsLines bool
+	var windowLength time.Duration
+	received.runInSlot(func() error {
+		text := received.values.Get("query")
+		if readsLines = syntax.EstimateMemory(text) > maxClassifiedBytes; readsLines {
+			return nil
+		}
+		if query, err := logql.Parse(text); err == nil && query.Log != nil {
+			readsLines = query.Log.GetLineUse() == pipeline.LineRead
+		} else if err == nil {
+			readsLines = isHeavyPlan(query.Metric)
+			isHeavy = readsLines
+			for _, leaf := range query.Metric.Leaves() {
+				window := leaf.GetTimeRange(logql.Steps{Start: received.now, End: received.now})
+				windowLength = max(windowLength, time.Unix(0, window.Max).Sub(time.Unix(0, window.Min)))
+			}
+		}
+		return nil
+	})
+	p := *received
+	end := p.getTime("end", p.now)
+	start := p.getTime("start", p.getTimeBefore(min(end, p.now), defaultQueryRange))
+	switch rangeLength := max(time.Unix(0, end).Sub(time.Unix(0, start)), windowLength); {
+	case rangeLength > maxSearchRange:
+		return admission.ClassLong, true
+	case rangeLength <= maxNarrowRange && !readsLines:
+		return admission.ClassNarrow, false
+	case p.getInteger("limit", defaultLogLimit, 1) > maxSearchLimit:
+		return admission.ClassLong, isHeavy
+	case readsLines:
+		return admission.ClassParsing, isHeavy
+	}
+	return admission.ClassSearch, false
+}
+
+// executeQuery is the forward.Executor. It rebuilds the request, and calls the handler of its route.
+func (s *server) executeQuery(ctx context.Context, execution forward.Execution) (last forward.Chunk, err error) {
+	query := execution.Query
+	serve, isKnown := s.queryHandlers[query.Route]
+	if !isKnown {
+		return last, status.Errorf(status.Unimplemented, "the tenant's owner has no endpoint %q", query.Route)
+	}
+	// The query must see each deletion and limit that was confirmed before its requests began.
+	if s.Access.EnsureCurrentSettings != nil {
+		if err := s.Access.EnsureCurrentSettings(ctx); err != nil {
+			return last, err
+		}
+	}
+	request, err := decodeRequest(plan.WithQueryStart(ctx, execution.ArrivalTime), query)
+	if err != nil {
+		return last, err
+	}
+	response := &chunkedResponse{server: s, execution: execution, header: http.Header{}}
+	respond := func(_ http.ResponseWriter, request *http.Request, tenantID string) (err error) {
+		response.ctx = request.Context()
+		last, err = response.collectResponse(func() error { return serve(response, request, tenantID) })
+		return err
+	}
+	err = s.admitRead(query.IsHeavy, s.controlQuery(execution.Actor, query.IsHeavy, respond))(response, request, query.Tenant)
+	return last, err
+}
+
+func decodeRequest(ctx context.Context, query forward.Query) (*http.Request, error) {
+	request, requestErr := http.NewRequestWithContext(ctx, http.MethodGet, query.Path, http.NoBody)
+	header, headerErr := url.ParseQuery(query.Header)
+	pathValues, pathErr := url.ParseQuery(query.PathValues)
+	if err := errors.Join(requestErr, headerErr, pathErr); err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "decode the forwarded request: %w", err)
+	}
+	request.URL.RawQuery, request.RequestURI, request.Header = query.Form, query.Form, http.Header(header)
+	for name := range pathValues {
+		request.SetPathValue(name, pathValues.Get(name))
+	}
+	return request, nil
+}
