@@ -27,7 +27,11 @@ type policyCase struct {
 
 var policyCases = []policyCase{
 	{[]string{`{team="red"}`}, nil, func(s labels) bool { return s["team"] == "red" }},
-	{nil, []string{`{team="red"}`, `{team="blue"}`}, func(s labels) bool { return s["team"] == "red" || s["team"] == "blue" }},
+	{
+		nil,
+		[]string{`{team="red"}`, `{team="blue"}`},
+		func(s labels) bool { return s["team"] == "red" || s["team"] == "blue" },
+	},
 	{nil, []string{`{team!="red", service_name!~"pay.+"}`}, func(s labels) bool {
 		return s["team"] != "red" && s["service_name"] != "payroll"
 	}},
@@ -41,12 +45,17 @@ var policyCases = []policyCase{
 
 var (
 	policyLogQueries = []string{
-		`{service_name=~".+"}`, `{service_name="payroll"} |= "request"`, `{team="green"}`, `{env="prod"} | team="red"`,
-		`{env=~".+"} | logfmt | detected_level="error" | label_format team="red"`, `{env="dev"} | line_format "{{now.Year}}"`,
+		`{service_name=~".+"}`,
+		`{service_name="payroll"} |= "request"`,
+		`{team="green"}`,
+		`{env="prod"} | team="red"`,
+		`{env=~".+"} | logfmt | detected_level="error" | label_format team="red"`,
+		`{env="dev"} | line_format "{{now.Year}}"`,
 	}
 	policyMetricQueries = []string{
 		`sum by (service_name, detected_level) (count_over_time({service_name=~".+"}[10m]))`,
-		`bytes_over_time({env=~".+"} |= "request" [10m])`, `absent_over_time({service_name="payroll", team="green"}[10m])`,
+		`bytes_over_time({env=~".+"} |= "request" [10m])`,
+		`absent_over_time({service_name="payroll", team="green"}[10m])`,
 		`sum by (team) (sum_over_time({env="prod"} | logfmt | unwrap size [10m])) or ` +
 			`label_replace(topk(100, rate({env="dev"}[10m])), "copy", "$1", "team", "(.*)")`,
 	}
@@ -84,8 +93,8 @@ func listPolicyRequests(endpoint string) (requests [][]string) {
 	return requests
 }
 
-// generatePolicyStreams returns streams of which each has a label, a field and lines of its own. Their lines and metadata
-// claim the team red, which must permit nothing.
+// generatePolicyStreams returns streams of which each has a label, a field and lines of its own. Their lines and
+// metadata claim the team red, which must permit nothing.
 func generatePolicyStreams(random *rand.Rand, round int) (streams []map[string]any) {
 	for index := range 24 {
 		streamLabels := labels{
@@ -95,10 +104,13 @@ func generatePolicyStreams(random *rand.Rand, round int) (streams []map[string]a
 		maps.DeleteFunc(streamLabels, func(_, value string) bool { return value == "" })
 		var values [][]any
 		for range 1 + random.IntN(8) {
-			line := fmt.Sprintf("level=%s request team=red size=%d field%d=%d", []string{"info", "error"}[random.IntN(2)],
-				random.IntN(1000), index, round)
-			values = append(values, []any{formatTime(baseTime.Add(time.Duration(random.Int64N(int64(time.Minute))))), line,
-				labels{"team": "red"}})
+			line := fmt.Sprintf("level=%s request team=red size=%d field%d=%d",
+				[]string{"info", "error"}[random.IntN(2)], random.IntN(1000), index, round)
+			values = append(
+				values,
+				[]any{formatTime(baseTime.Add(time.Duration(random.Int64N(int64(time.Minute))))), line,
+					labels{"team": "red"}},
+			)
 		}
 		streams = append(streams, map[string]any{"stream": streamLabels, "values": values})
 	}
@@ -117,7 +129,9 @@ func (c apiClient) withLabelPolicy(tenant string, selectors ...string) apiClient
 func (c apiClient) readComparablePages(method, path string, parameters []string) (pages []map[string]any) {
 	c.t.Helper()
 	end := formatTime(baseTime.Add(2 * time.Minute))
-	parameters = append([]string{"start=" + formatTime(baseTime), "end=" + end, "time=" + end, "step=30"}, parameters...)
+	parameters = append(
+		[]string{"start=" + formatTime(baseTime), "end=" + end, "time=" + end, "step=30"},
+		parameters...)
 	for cursor := ""; len(pages) == 0 || cursor != "" && len(pages) < 3; {
 		target, body := path+"?"+encodeParameters(append(parameters, "cursor="+cursor)...), ""
 		if method == http.MethodPost {
@@ -155,10 +169,12 @@ func (r *policyReader) compareEndpoints(t *testing.T, unrestricted apiClient, ra
 			}
 			path := strings.NewReplacer("label/{name}", "label/"+[]string{"team", "service_name"}[random.IntN(2)],
 				"field/{name}", "field/size").Replace(path)
-			// The unrestricted reader fills the caches first, and must not get the restricted result from them afterwards.
+			// The unrestricted reader fills the caches first, and must not get the restricted result from them
+			// afterwards.
 			complete := unrestricted.readComparablePages(method, path, parameters)
 			t.Logf("%s %s %q under %q and %q", method, path, parameters, r.tokenSelectors, r.headerSelectors)
-			requireEqual(t, r.reference.readComparablePages(method, path, parameters), r.restricted.readComparablePages(method, path, parameters))
+			requireEqual(t, r.reference.readComparablePages(method, path, parameters),
+				r.restricted.readComparablePages(method, path, parameters))
 			requireEqual(t, complete, unrestricted.readComparablePages(method, path, parameters))
 		}
 	}
@@ -193,11 +209,13 @@ func TestRestrictedReaderSeesATenantWithOnlyItsStreams(t *testing.T) {
 		client.sendJSONPush(body).requireStatus(http.StatusNoContent)
 	}
 	// After the last round, the lines are in tenant objects, in level-0 objects and in records.
-	for round, moveLines := range []func(){func() { cluster.flush(t); cluster.compact(t, 0) }, func() { cluster.flush(t) }, func() {}} {
+	moves := []func(){func() { cluster.flush(t); cluster.compact(t, 0) }, func() { cluster.flush(t) }, func() {}}
+	for round, moveLines := range moves {
 		streams := generatePolicyStreams(random, round)
 		pushStreams(shared, streams)
 		for _, reader := range readers {
-			permitted := slices.DeleteFunc(slices.Clone(streams), func(s map[string]any) bool { return !reader.isPermitted(s["stream"].(labels)) })
+			permitted := slices.DeleteFunc(slices.Clone(streams),
+				func(s map[string]any) bool { return !reader.isPermitted(s["stream"].(labels)) })
 			pushStreams(reader.reference, permitted)
 			previousCount := len(reader.lines)
 			for _, permittedStream := range permitted {
@@ -215,22 +233,30 @@ func TestRestrictedReaderSeesATenantWithOnlyItsStreams(t *testing.T) {
 	}
 
 	reader, directory := readers[3], t.TempDir()
-	cluster.runRinglog(t, "export", `{service_name=~".+"}`, filepath.Join(directory, "export"), "--since=1h", "--token", reader.token.Credential).requireExit(0)
+	cluster.runRinglog(t, "export", `{service_name=~".+"}`, filepath.Join(directory, "export"), "--since=1h",
+		"--token", reader.token.Credential).
+		requireExit(0)
 	cluster.runRinglog(t, "import", filepath.Join(directory, "export"), "--tenant=imported").requireExit(0)
-	requireEqual(t, reader.reference.queryLines(`{service_name=~".+"}`), cluster.getClient(t, 0, "imported").queryLines(`{service_name=~".+"}`))
+	requireEqual(t, reader.reference.queryLines(`{service_name=~".+"}`),
+		cluster.getClient(t, 0, "imported").queryLines(`{service_name=~".+"}`))
 }
 
 func TestEndpointsThatCannotBeRestrictedRefuse(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	arguments := []string{"token", "create", "--json", "--tenant=acme", "--selector", `{team="red"}`}
-	anonymous, token := cluster.getClient(t, 0, "acme"), decodeOutput[testToken](cluster.runAdmin(t, append(arguments, "--scope=read")...))
+	anonymous, token := cluster.getClient(t, 0, "acme"), decodeOutput[testToken](
+		cluster.runAdmin(t, append(arguments, "--scope=read")...),
+	)
 	cluster.runAdmin(t, "token", "list").requireExit(0, `{team="red"}`)
 	cluster.runAdmin(t, "audit").requireExit(0, `selectors=[{team="red"}]`)
 	cluster.runAdmin(t, append(arguments, "--scope=read,write")...).requireExit(1, "can have only read and tokens")
-	cluster.runAdmin(t, append(arguments, "--scope=read", "--selector=team=red")...).requireExit(1, "expected a stream selector")
-	cluster.runAdmin(t, append(arguments, "--scope=read", "--selector=")...).requireExit(1, "expected a stream selector")
-	anonymous.send(http.MethodPost, "/admin/tokens", []byte(`{"tenant":"acme","scopes":["read"],"selectors":[]}`)).requireStatus(http.StatusBadRequest, "empty")
+	cluster.runAdmin(t, append(arguments, "--scope=read", "--selector=team=red")...).
+		requireExit(1, "expected a stream selector")
+	cluster.runAdmin(t, append(arguments, "--scope=read", "--selector=")...).
+		requireExit(1, "expected a stream selector")
+	anonymous.send(http.MethodPost, "/admin/tokens", []byte(`{"tenant":"acme","scopes":["read"],"selectors":[]}`)).
+		requireStatus(http.StatusBadRequest, "empty")
 
 	withHeader := anonymous.withLabelPolicy("acme", `{team="red"}`)
 	for _, route := range node.ListRoutes() {
@@ -246,17 +272,29 @@ func TestEndpointsThatCannotBeRestrictedRefuse(t *testing.T) {
 		}
 	}
 
-	withHeader.push(newStream(labels{"team": "red"}, baseTime, "red"), newStream(labels{"team": "blue"}, baseTime, "blue"))
+	withHeader.push(newStream(labels{"team": "red"}, baseTime, "red"),
+		newStream(labels{"team": "blue"}, baseTime, "blue"))
 	for _, parameter := range []string{"label_policy=[]", "label_policy=null", `label_policy=["{team=~\".+\"}"]`} {
 		requireEqual(t, []string{"red"}, anonymous.withToken(token).queryLines(`{team=~".+"}`, parameter))
 	}
-	withHeader.get("query_range", `query={team=~".+"}`).requireStatus(http.StatusOK, `"totalBytesProcessed":0,`, `"totalLinesProcessed":0,`)
+	withHeader.get("query_range", `query={team=~".+"}`).
+		requireStatus(http.StatusOK, `"totalBytesProcessed":0,`, `"totalLinesProcessed":0,`)
 	requireEqual(t, nil, anonymous.withToken(token).withLabelPolicy("acme", `{team="blue"}`).queryLines(`{team=~".+"}`))
-	anonymous.withLabelPolicy("other", `{team="red"}`).get("labels").requireStatus(http.StatusForbidden, `no policy for tenant "acme"`)
-	anonymous.withLabelPolicy("acme", `{team=red}`).get("labels").requireStatus(http.StatusBadRequest, "expected a stream selector")
+	anonymous.withLabelPolicy("other", `{team="red"}`).
+		get("labels").
+		requireStatus(http.StatusForbidden, `no policy for tenant "acme"`)
+	anonymous.withLabelPolicy("acme", `{team=red}`).
+		get("labels").
+		requireStatus(http.StatusBadRequest, "expected a stream selector")
 	anonymous.withHeader(labelPolicyHeader, "").get("labels").requireStatus(http.StatusBadRequest, "TENANT:SELECTOR")
 	// The matchers of the policy are part of the query that a cursor names.
-	page := []string{`query={team=~".+"}`, "limit=1", "start=" + formatTime(baseTime), "end=" + formatTime(baseTime.Add(time.Second))}
+	page := []string{
+		`query={team=~".+"}`,
+		"limit=1",
+		"start=" + formatTime(baseTime),
+		"end=" + formatTime(baseTime.Add(time.Second)),
+	}
 	cursor := anonymous.get("query_range", page...).header.Get("X-Ringlog-Cursor")
-	withHeader.get("query_range", append(page, "cursor="+cursor)...).requireStatus(http.StatusBadRequest, "another query")
+	withHeader.get("query_range", append(page, "cursor="+cursor)...).
+		requireStatus(http.StatusBadRequest, "another query")
 }

@@ -20,12 +20,18 @@ func TestAdministratorManagesOnlyTokensWithinItsAccess(t *testing.T) {
 		t.Helper()
 		return decodeOutput[testToken](runAs(caller, append([]string{"create", "--json"}, arguments...)...))
 	}
-	owner, foreign := anonymous.createToken("acme", "read", "write", "tokens"), anonymous.createToken("other", "read", "tokens")
+	owner, foreign := anonymous.createToken("acme", "read", "write", "tokens"), anonymous.createToken(
+		"other",
+		"read",
+		"tokens",
+	)
 	operator := anonymous.createToken("", "operator")
 	agent := createAs(owner, "--scope=write")
-	lead := createAs(owner, "--scope=read,tokens", `--selector={team="red"}`, `--selector={team="blue", env="dev"}`, "--expires=2h")
+	lead := createAs(owner, "--scope=read,tokens", `--selector={team="red"}`, `--selector={team="blue", env="dev"}`,
+		"--expires=2h")
 	anonymous.withToken(agent).push(newStream(labels{"team": "red", "env": "prod"}, baseTime, "red prod"),
-		newStream(labels{"team": "red", "env": "dev"}, baseTime, "red dev"), newStream(labels{"team": "blue", "env": "prod"}, baseTime, "blue prod"))
+		newStream(labels{"team": "red", "env": "dev"}, baseTime,
+			"red dev"), newStream(labels{"team": "blue", "env": "prod"}, baseTime, "blue prod"))
 
 	inherited := createAs(lead, "--scope=read", "--expires=1h")
 	narrowed := createAs(lead, "--scope=read", "--expires=1h", `--selector={env="prod", team="red"}`)
@@ -47,12 +53,17 @@ func TestAdministratorManagesOnlyTokensWithinItsAccess(t *testing.T) {
 	sendCreation := func(client apiClient, body string) response {
 		return client.send(http.MethodPost, lokiAPIPath+"tokens", []byte(body))
 	}
-	sendCreation(anonymous.withToken(owner), `{"tenant":"other","scopes":["read"]}`).requireStatus(http.StatusForbidden, `belongs to "acme"`)
-	sendCreation(anonymous.withToken(owner), `{"scopes":["read"],"created_by":"a"}`).requireStatus(http.StatusBadRequest, "created_by")
+	sendCreation(anonymous.withToken(owner),
+		`{"tenant":"other","scopes":["read"]}`).requireStatus(http.StatusForbidden, `belongs to "acme"`)
+	sendCreation(anonymous.withToken(owner),
+		`{"scopes":["read"],"created_by":"a"}`).requireStatus(http.StatusBadRequest, "created_by")
 	sendCreation(anonymous.withToken(owner), `{"scopes":[]}`).requireStatus(http.StatusBadRequest, "scopes")
-	sendCreation(anonymous.withToken(lead), `{"scopes":["read"],"selectors":[]}`).requireStatus(http.StatusForbidden, "selector")
-	sendCreation(anonymous.withToken(owner).withLabelPolicy("acme", `{team="red"}`), `{"scopes":["read"]}`).requireStatus(http.StatusForbidden)
-	sendCreation(anonymous.withToken(inherited), `{"scopes":["read"]}`).requireStatus(http.StatusForbidden, "scope tokens")
+	sendCreation(anonymous.withToken(lead),
+		`{"scopes":["read"],"selectors":[]}`).requireStatus(http.StatusForbidden, "selector")
+	sendCreation(anonymous.withToken(owner).withLabelPolicy("acme", `{team="red"}`),
+		`{"scopes":["read"]}`).requireStatus(http.StatusForbidden)
+	sendCreation(anonymous.withToken(inherited),
+		`{"scopes":["read"]}`).requireStatus(http.StatusForbidden, "scope tokens")
 	sendCreation(anonymous, `{"scopes":["read"]}`).requireStatus(http.StatusUnauthorized)
 	anonymous.withToken(owner).send(http.MethodGet, "/admin/tokens", nil).requireStatus(http.StatusForbidden)
 
@@ -70,5 +81,6 @@ func TestAdministratorManagesOnlyTokensWithinItsAccess(t *testing.T) {
 	runAs(lead, "revoke", narrowed.Credential).requireExit(0, narrowed.ID)
 	anonymous.withToken(narrowed).get("labels").requireStatus(http.StatusUnauthorized, "revoked")
 	runAs(owner, "list").requireExit(0, "token:"+lead.ID, `{team="red"} or {team="blue", env="dev"}`)
-	cluster.runAdmin(t, "audit", "--tenant=acme", "--actor=token:"+lead.ID).requireExit(0, inherited.ID, "DELETE /loki/api/v1/tokens")
+	cluster.runAdmin(t, "audit", "--tenant=acme", "--actor=token:"+lead.ID).
+		requireExit(0, inherited.ID, "DELETE /loki/api/v1/tokens")
 }

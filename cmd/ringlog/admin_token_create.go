@@ -23,11 +23,13 @@ type tokenFlags struct {
 
 func (t *tokenFlags) addFlags(command *cobra.Command, scopeUsage string) {
 	flags := command.Flags()
-	flags.StringSliceVar(&t.scopeNames, "scope", nil, "`scopes`: any of read, write, rules, delete and tokens"+scopeUsage)
+	flags.StringSliceVar(&t.scopeNames, "scope", nil,
+		"`scopes`: any of read, write, rules, delete and tokens"+scopeUsage)
 	flags.StringArrayVar((*[]string)(&t.request.Selectors), "selector", nil,
 		"limit the token to the streams that match this `selector`; if repeated, to those that match any")
 	flags.StringVar(&t.request.Description, "description", "", "`text` that 'list' shows")
-	flags.StringVar(&t.expiryText, "expires", "", "`lifetime` such as 90d, or the RFC 3339 time at which the token expires (default never)")
+	flags.StringVar(&t.expiryText, "expires", "",
+		"`lifetime` such as 90d, or the RFC 3339 time at which the token expires (default never)")
 	cobra.CheckErr(command.MarkFlagRequired("scope"))
 }
 
@@ -89,7 +91,8 @@ func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&token.request.Tenant, "tenant", "", "tenant `ID`; an operator or metrics token has none")
 	flags.StringVar(&filePath, "tenants-from", "", "create a token for each tenant of this `file` of 'tenant apply', and print each as a line of JSON")
-	flags.BoolVar(&skipsExisting, "skip-existing", false, "omit the tenants of --tenants-from that have a valid token with the same scopes and selectors")
+	flags.BoolVar(&skipsExisting, "skip-existing", false,
+		"omit the tenants of --tenants-from that have a valid token with the same scopes and selectors")
 	command.MarkFlagsMutuallyExclusive("tenant", "tenants-from")
 	return command
 }

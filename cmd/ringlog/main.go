@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(newAdminCommand(), newClusterCommand(), newObjstoreCommand(), newPushCommand(), newQueryCommand(),
 		newRulesCommand(), newServeCommand(), newTailCommand(), newVersionCommand())
-	root.AddCommand(newExportCommand(), newImportCommand(), newLabelsCommand(), newSeriesCommand(), newTenantTokenCommand())
+	root.AddCommand(newExportCommand(), newImportCommand(), newLabelsCommand(), newSeriesCommand(),
+		newTenantTokenCommand())
 	return root
 }

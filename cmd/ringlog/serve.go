@@ -103,12 +103,16 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.BoolVar(&config.IsLocalCluster, "local-cluster", false, "run as a child of 'ringlog cluster'")
 	cobra.CheckErr(flags.MarkHidden("local-cluster"))
 	flags.StringVar(&config.OperatorTokenFile, "operator-token-file", "", "file with a token that grants access to /admin, /metrics and /debug/pprof")
-	flags.StringVar(&config.OIDC.Issuer, "oidc-issuer", "", "`URL` of an OpenID Connect provider whose tokens are accepted")
-	flags.StringVar(&config.OIDC.ClientID, "oidc-client-id", "", "`ID` of the provider's public client with which the web page signs in")
-	flags.StringSliceVar(&config.OIDC.Audiences, "oidc-audience", nil, "`values` of the claim aud that are accepted besides --oidc-client-id")
+	flags.StringVar(&config.OIDC.Issuer, "oidc-issuer", "",
+		"`URL` of an OpenID Connect provider whose tokens are accepted")
+	flags.StringVar(&config.OIDC.ClientID, "oidc-client-id", "",
+		"`ID` of the provider's public client with which the web page signs in")
+	flags.StringSliceVar(&config.OIDC.Audiences, "oidc-audience", nil,
+		"`values` of the claim aud that are accepted besides --oidc-client-id")
 	flags.StringToStringVar(&config.OIDC.ClaimNames, "oidc-claims", nil,
-		"other `names` of claims than tenant=ringlog_tenant,scopes=ringlog_scopes,selector=ringlog_selector,actor=email")
-	flags.StringVar(&config.OIDC.RequestScopes, "oidc-request-scopes", oidcauth.DefaultRequestScopes, "OAuth `scopes` that the web page requests")
+		"claim `names`, by default tenant=ringlog_tenant,scopes=ringlog_scopes,selector=ringlog_selector,actor=email")
+	flags.StringVar(&config.OIDC.RequestScopes, "oidc-request-scopes", oidcauth.DefaultRequestScopes,
+		"OAuth `scopes` that the web page requests")
 	flags.StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further Host `names` that --auth=header accepts on loopback, for a local gateway")
 	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "limit on the resident memory, at least 256MiB (default the limit of the cgroup, or else 1GiB)")
 	flags.Var((*byteSize)(&config.DiskLimit), "disk-limit", "limit on the unflushed data; 0 means the free disk space")

@@ -16,7 +16,8 @@ func newTenantTokenCommand() *cobra.Command {
 		Use:   "create --scope SCOPES",
 		Short: "Create a token with at most your own access, and print it",
 		Long: "Create a token and print it to standard output. It cannot be shown again.\n" +
-			"It has your tenant and, without --selector, your selectors. If your token expires, --expires must not be later.",
+			"It has your tenant and, without --selector, your selectors.\n" +
+			"If your token expires, --expires must not be later.",
 		Example: `  ringlog token create --scope read --selector '{team="red"}' --expires 90d`,
 		Args:    cobra.NoArgs,
 		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
@@ -47,7 +48,8 @@ func newTenantTokenCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
 			id := tenant.ResolveTokenID(arguments[0])
-			return f.reportChange(command, fmt.Sprintf("Revoked token %s.", id), client.RevokeTenantToken(command.Context(), id))
+			return f.reportChange(command, fmt.Sprintf("Revoked token %s.", id),
+				client.RevokeTenantToken(command.Context(), id))
 		}),
 	}
 	group := newCommandGroup("token", "Manage the tokens of your tenant", create, list, revoke)

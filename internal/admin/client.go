@@ -37,7 +37,8 @@ type Client struct {
 // NewClient returns a Client that sends its requests through httpClient.
 func NewClient(httpClient *client.Client) *Client { return &Client{httpClient} }
 
-// newRequest encodes body as JSON unless it is nil or a yamlBody. path is under /admin, unless it is under TenantTokensPath.
+// newRequest encodes body as JSON unless it is nil or a yamlBody.
+// path is under /admin, unless it is under TenantTokensPath.
 func newRequest(method, path string, parameters url.Values, body any) (request client.Request, err error) {
 	request = client.Request{Method: method, Path: "/admin" + path, ProcessingTime: processingTime}
 	if strings.HasPrefix(path, TenantTokensPath) {

@@ -191,7 +191,9 @@ func printUnreachableNodes(output io.Writer, ids []model.NodeID) {
 
 // PrintTokens prints one row for each token.
 func PrintTokens(output io.Writer, tokens []tenant.Token) {
-	rows := [][]string{{"ID", "TENANT", "SCOPES", "CREATED", "REVOKED", "EXPIRES", "DESCRIPTION", "SELECTORS", "CREATOR"}}
+	rows := [][]string{
+		{"ID", "TENANT", "SCOPES", "CREATED", "REVOKED", "EXPIRES", "DESCRIPTION", "SELECTORS", "CREATOR"},
+	}
 	for _, token := range tokens {
 		var scopes []string
 		for _, scope := range token.Scopes {

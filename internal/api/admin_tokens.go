@@ -34,7 +34,8 @@ func decodeTokenRequests(body []byte, expectedType string, target any) error {
 		err = errors.New("a second value follows")
 	}
 	if err != nil {
-		return status.Errorf(status.InvalidArgument, "the body must be one JSON %s with tenant, scopes, selectors, description and expires: %w", expectedType, err)
+		return status.Errorf(status.InvalidArgument,
+			"the body must be one JSON %s with tenant, scopes, selectors, description and expires: %w", expectedType, err)
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func restrictRequest(request *http.Request, token tenant.Token, scope tenant.Sco
 		return nil, err
 	}
 	if _, path, _ := strings.Cut(request.Pattern, " "+lokiPrefix); !slices.Contains(restrictablePaths, path) {
-		cause := "a token with a selector"
+		cause := "a token that has a selector"
 		if len(headerPolicy) > 0 {
 			cause = "the header " + labelpolicy.Header
 		}
@@ -80,7 +80,8 @@ func (p *parameters) getRestriction() (restriction labelpolicy.Restriction) {
 		policies := make([]labelpolicy.Policy, len(texts))
 		for index, text := range texts {
 			if err := json.Unmarshal([]byte(text), &policies[index]); err != nil {
-				return status.Errorf(status.InvalidArgument, "%s must be a JSON array of selectors: %w", policyParameter, err)
+				return status.Errorf(status.InvalidArgument, "%s must be a JSON array of selectors: %w",
+					policyParameter, err)
 			}
 		}
 		restriction, err = labelpolicy.Compile(policies...)

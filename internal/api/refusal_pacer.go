@@ -11,8 +11,8 @@ import (
 const (
 	// maxRefusalsPerSecond cost about 3% of a core.
 	maxRefusalsPerSecond = 500
-	// A node delays one refusal at a time for each budgetBytesPerDelayedRefusal of its memory budget. That is a sixth of
-	// the listener's connections, which it cannot evict meanwhile.
+	// A node delays one refusal at a time for each budgetBytesPerDelayedRefusal of its memory budget. That is a sixth
+	// of the listener's connections, which it cannot evict meanwhile.
 	budgetBytesPerDelayedRefusal = 512 << 10
 )
 

@@ -38,7 +38,8 @@ func (t *tenantTokens) runExclusively(ctx context.Context, tenantID string, chec
 	if err := tenant.Reauthorize(ctx); err != nil {
 		return err
 	}
-	err := t.Scheduler.Run(ctx, sched.Request{Class: sched.Search, Tenant: tenantID}, func(func() error) error { return check() })
+	err := t.Scheduler.Run(ctx, sched.Request{Class: sched.Search, Tenant: tenantID},
+		func(func() error) error { return check() })
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,8 @@ type Entry struct {
 	// Time is the end of the request.
 	Time time.Time `json:"time"`
 	Node string    `json:"node"`
-	// Actor is "token:ID", "oidc:NAME", "operator-token-file", "bucket-credentials" for a command with --bucket, or "anonymous" where no token is required.
+	// Actor is "token:ID", "oidc:NAME", "operator-token-file", "bucket-credentials" for a command with --bucket,
+	// or "anonymous" where no token is required.
 	Actor         string `json:"actor"`
 	RemoteAddress string `json:"remote_address"`
 	// Tenant is set if the request concerns one tenant.

@@ -66,7 +66,8 @@ func (p Policy) parseSelectors() ([]model.Selector, error) {
 		}
 		// A template with an unset variable would otherwise permit every stream.
 		if len(selector) == 0 {
-			return nil, status.Errorf(status.InvalidArgument, "the label policy has the selector {}, which has no matcher")
+			return nil, status.Errorf(status.InvalidArgument,
+				"the label policy has the selector {}, which has no matcher")
 		}
 		selectors[index] = selector
 	}

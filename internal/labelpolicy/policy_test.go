@@ -33,7 +33,8 @@ func generatePolicy(random *rand.Rand) (policy labelpolicy.Policy) {
 }
 
 func isPermitted(policy labelpolicy.Policy, key model.StreamKey) bool {
-	return slices.ContainsFunc(policy, func(text string) bool { return require.Value(logql.ParseSelector(text)).Matches(key) })
+	return slices.ContainsFunc(policy,
+		func(text string) bool { return require.Value(logql.ParseSelector(text)).Matches(key) })
 }
 
 func TestCompileAndContainsAgreeWithEvaluatingEachSelector(t *testing.T) {
@@ -48,10 +49,12 @@ func TestCompileAndContainsAgreeWithEvaluatingEachSelector(t *testing.T) {
 		for _, a := range labelValues {
 			for _, b := range labelValues {
 				labels := model.Labels{{Name: "a", Value: a}, {Name: "b", Value: b}}
-				key := model.AppendStreamKey(nil, slices.DeleteFunc(labels, func(l model.Label) bool { return l.Value == "" }))
+				key := model.AppendStreamKey(nil,
+					slices.DeleteFunc(labels, func(l model.Label) bool { return l.Value == "" }))
 				expected := isPermitted(first, key) && isPermitted(second, key)
 				if actual := matchers.Matches(key) && !exclusions.Contains(key, &model.Entry{}); actual != expected {
-					t.Fatalf("seed %d: %q and %q permit a=%q, b=%q: expected %t, actual %t", seed, first, second, a, b, expected, actual)
+					t.Fatalf("seed %d: %q and %q permit a=%q, b=%q: expected %t, actual %t", seed, first, second, a, b,
+						expected, actual)
 				}
 				if isContained && isPermitted(second, key) && !expected {
 					t.Fatalf("seed %d: %q does not contain %q, which permits a=%q, b=%q", seed, first, second, a, b)
@@ -66,12 +69,15 @@ func TestCompileAndContainsAgreeWithEvaluatingEachSelector(t *testing.T) {
 		}
 	}
 	if exactUnionCount == 0 || containedCount == 0 {
-		t.Errorf("the seeds have %d unions without an exclusion and %d contained policies, expected some of each", exactUnionCount, containedCount)
+		t.Errorf("the seeds have %d unions without an exclusion and %d contained policies, expected some of each",
+			exactUnionCount, containedCount)
 	}
 }
 
 func TestUnionOfValuesNeedsNoExclusion(t *testing.T) {
-	restriction := require.Value(labelpolicy.Compile(labelpolicy.Policy{`{env="prod", team="red"}`, `{team="blue", env="prod"}`}))
+	restriction := require.Value(
+		labelpolicy.Compile(labelpolicy.Policy{`{env="prod", team="red"}`, `{team="blue", env="prod"}`}),
+	)
 	require.Equal(t, `{env="prod", team=~"red|blue"}`, logql.NewSelectorQuery(restriction.Matchers).Text)
 	require.Equal(t, 0, len(restriction.Exclusions))
 }
@@ -114,7 +120,8 @@ func TestParseHeader(t *testing.T) {
 func TestRewriterBoundsTheAddedText(t *testing.T) {
 	restriction := require.Value(labelpolicy.Compile(labelpolicy.Policy{`{a="` + strings.Repeat("x", 8000) + `"}`}))
 	query := strings.Repeat(`rate({b="y"}[1m]) + `, 9) + "1"
-	if _, err := logql.ParseRestricted(query, restriction); err == nil || !strings.Contains(err.Error(), "fewer selectors") {
+	if _, err := logql.ParseRestricted(query, restriction); err == nil ||
+		!strings.Contains(err.Error(), "fewer selectors") {
 		t.Errorf("expected a refusal of 9 selectors with 8,000 added bytes each, actual %v", err)
 	}
 }

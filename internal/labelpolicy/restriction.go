@@ -54,8 +54,13 @@ func (r Restriction) NewRewriter() Rewriter {
 	}
 	return func(selector model.Selector) (model.Selector, error) {
 		if addedBytes += matcherBytes; addedBytes > syntax.MaxQueryBytes {
-			return nil, status.Errorf(status.InvalidArgument, "the label policy adds %d bytes to each selector, and at "+
-				"most %d to all together; use fewer selectors in one request", matcherBytes, syntax.MaxQueryBytes)
+			return nil, status.Errorf(
+				status.InvalidArgument,
+				"the label policy adds %d bytes to each selector, and at "+
+					"most %d to all together; use fewer selectors in one request",
+				matcherBytes,
+				syntax.MaxQueryBytes,
+			)
 		}
 		return selector.With(r.Matchers), nil
 	}
@@ -90,7 +95,8 @@ func uniteValues(selectors []model.Selector, name string) (_ model.Matcher, exis
 	for index, selector := range selectors {
 		position := slices.IndexFunc(selector, func(matcher model.Matcher) bool {
 			// A regular expression also matches this character against bytes that are not UTF-8.
-			return matcher.Name == name && matcher.Type == model.MatchEqual && !strings.ContainsRune(matcher.Value, '\uFFFD')
+			return matcher.Name == name && matcher.Type == model.MatchEqual &&
+				!strings.ContainsRune(matcher.Value, '\uFFFD')
 		})
 		if position < 0 {
 			return model.Matcher{}, false

@@ -94,6 +94,8 @@ func (s Selector) With(other Selector) Selector { return slices.Concat(s, other.
 // Without returns the matchers of s that other lacks.
 func (s Selector) Without(other Selector) Selector {
 	return slices.DeleteFunc(slices.Clone(s), func(a Matcher) bool {
-		return slices.ContainsFunc(other, func(b Matcher) bool { return a.Type == b.Type && a.Name == b.Name && a.Value == b.Value })
+		return slices.ContainsFunc(other, func(b Matcher) bool {
+			return a.Type == b.Type && a.Name == b.Name && a.Value == b.Value
+		})
 	})
 }

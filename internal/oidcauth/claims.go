@@ -52,7 +52,8 @@ func (v *Verifier) applyClaims(signed *oidc.IDToken, token *verifiedToken) error
 
 	actor, _ := claims[v.getClaimName(actorClaim)].(string)
 	// Some providers let a user enter any address.
-	if verified := claims["email_verified"]; v.getClaimName(actorClaim) == "email" && (verified == false || verified == "false") {
+	isUnverified := claims["email_verified"] == false || claims["email_verified"] == "false"
+	if isUnverified && v.getClaimName(actorClaim) == "email" {
 		actor = ""
 	}
 	if actor = cmp.Or(actor, signed.Subject); actor == "" || len(actor) > maxActorBytes {
@@ -67,7 +68,8 @@ func (v *Verifier) applyClaims(signed *oidc.IDToken, token *verifiedToken) error
 	token.Tenant = tenants[0]
 
 	// The claim may be the standard one, which also has scopes such as openid.
-	names := strings.Fields(strings.ReplaceAll(strings.Join(listStrings(claims[v.getClaimName(scopesClaim)]), " "), ",", " "))
+	scopeText := strings.Join(listStrings(claims[v.getClaimName(scopesClaim)]), " ")
+	names := strings.Fields(strings.ReplaceAll(scopeText, ",", " "))
 	for _, scope := range tenant.TenantScopes {
 		if slices.Contains(names, string(scope)) {
 			token.Scopes = append(token.Scopes, scope)
@@ -77,14 +79,17 @@ func (v *Verifier) applyClaims(signed *oidc.IDToken, token *verifiedToken) error
 		return newClaimError(scopesClaim, "a list with any of read, write, rules, delete and tokens")
 	}
 
-	// An empty claim may be that of a user without a team, and a distributed one is not in the token. Neither may read all streams.
+	// An empty claim may be that of a user without a team, and a distributed one is not in the token. Neither may read
+	// all streams.
 	distributed, _ := claims["_claim_names"].(map[string]any)
-	if claim, isSet := claims[v.getClaimName(selectorClaim)]; isSet || distributed[v.getClaimName(selectorClaim)] != nil {
+	claim, isSet := claims[v.getClaimName(selectorClaim)]
+	if isSet || distributed[v.getClaimName(selectorClaim)] != nil {
 		if token.Selectors = listStrings(claim); len(token.Selectors) == 0 {
 			return newClaimError(selectorClaim, "absent, a selector, or an array of at least one selector")
 		}
 		if err := token.Selectors.Validate(); err != nil {
-			return status.Errorf(status.PermissionDenied, "the token's claim %s: %s", v.getClaimName(selectorClaim), err)
+			return status.Errorf(status.PermissionDenied, "the token's claim %s: %s", v.getClaimName(selectorClaim),
+				err)
 		}
 	}
 	return nil

@@ -21,7 +21,10 @@ import (
 const tenantClaim, scopesClaim, selectorClaim, actorClaim = "tenant", "scopes", "selector", "actor"
 
 var defaultClaimNames = map[string]string{
-	tenantClaim: "ringlog_tenant", scopesClaim: "ringlog_scopes", selectorClaim: "ringlog_selector", actorClaim: "email",
+	tenantClaim:   "ringlog_tenant",
+	scopesClaim:   "ringlog_scopes",
+	selectorClaim: "ringlog_selector",
+	actorClaim:    "email",
 }
 
 // DefaultRequestScopes is the default of Config.RequestScopes.
@@ -52,8 +55,10 @@ func (c Config) Validate() error {
 		return fmt.Errorf("--oidc-issuer: %w", err)
 	}
 	if c.ClientID == "" && len(c.Audiences) == 0 || slices.Contains(c.Audiences, "") {
-		return errors.New("--oidc-issuer requires --oidc-client-id or --oidc-audience, with values that are not empty; " +
-			"otherwise the tokens of the provider's other applications would be accepted")
+		return errors.New(
+			"--oidc-issuer requires --oidc-client-id or --oidc-audience, with values that are not empty; " +
+				"otherwise the tokens of the provider's other applications would be accepted",
+		)
 	}
 	for key, name := range c.ClaimNames {
 		if defaultClaimNames[key] == "" || name == "" {

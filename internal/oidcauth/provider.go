@@ -92,7 +92,8 @@ func (v *Verifier) waitForRefresh(ctx context.Context) (*providerState, error) {
 	case <-ctx.Done():
 	}
 	// The cause can name internal addresses, and the client is not authenticated.
-	return nil, status.Errorf(status.Unavailable, "this node cannot read the keys of the OIDC provider; its log has the cause")
+	return nil, status.Errorf(status.Unavailable,
+		"this node cannot read the keys of the OIDC provider; its log has the cause")
 }
 
 func (v *Verifier) refreshState(ctx context.Context) error {
@@ -110,7 +111,8 @@ func (v *Verifier) refreshState(ctx context.Context) error {
 		return fmt.Errorf("read %s: %w", next.KeySetURL, err)
 	}
 	isWithdrawn := func(old jose.JSONWebKey) bool {
-		return !slices.ContainsFunc(next.keys, func(key jose.JSONWebKey) bool { return reflect.DeepEqual(key.Key, old.Key) })
+		return !slices.ContainsFunc(next.keys,
+			func(key jose.JSONWebKey) bool { return reflect.DeepEqual(key.Key, old.Key) })
 	}
 	if next.generation = previous.generation; slices.ContainsFunc(previous.keys, isWithdrawn) {
 		next.generation++
@@ -177,8 +179,8 @@ func (v *Verifier) GetSignIn(ctx context.Context) (_ SignIn, err error) {
 	return SignIn{v.config.ClientID, v.config.RequestScopes, state.AuthorizationURL, state.TokenURL}, nil
 }
 
-// GetTokenURL returns the URL that the web page must be allowed to call, or "". It does not wait: until the provider has
-// answered, it returns the issuer, whose origin is usually the same.
+// GetTokenURL returns the URL that the web page must be allowed to call, or "". It does not wait: until the provider
+// has answered, it returns the issuer, whose origin is usually the same.
 func (v *Verifier) GetTokenURL() string {
 	if v == nil || v.config.ClientID == "" {
 		return ""

@@ -39,7 +39,8 @@ const (
 
 // signatureAlgorithms has no symmetric one, for which a public key would serve as the secret.
 var signatureAlgorithms = []jose.SignatureAlgorithm{
-	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512,
+	jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
 }
 
 // Dependencies is what a Verifier needs of its node.
@@ -85,7 +86,10 @@ func New(config Config, dependencies Dependencies) *Verifier {
 		dependencies.Registerer = nil // A gauge of 0 would report an outage.
 	}
 	v := &Verifier{
-		Dependencies: dependencies, config: config, refreshRequests: wait.NewSignal(), verificationLock: semaphore.NewWeighted(1),
+		Dependencies:     dependencies,
+		config:           config,
+		refreshRequests:  wait.NewSignal(),
+		verificationLock: semaphore.NewWeighted(1),
 		client: &http.Client{CheckRedirect: func(request *http.Request, previous []*http.Request) error {
 			if len(previous) > 5 {
 				return http.ErrUseLastResponse
@@ -186,7 +190,8 @@ func (v *Verifier) verifySignedToken(ctx context.Context, credential string) (ve
 		v.refreshRequests.Notify()
 		err = newInvalidTokenError("%.300s", err)
 	} else if !slices.ContainsFunc(claims.Audience, v.isAudience) {
-		err = newInvalidTokenError("its claim aud is %.100q, which --oidc-client-id and --oidc-audience lack", claims.Audience)
+		err = newInvalidTokenError("its claim aud is %.100q, which --oidc-client-id and --oidc-audience lack",
+			claims.Audience)
 	} else {
 		err = v.applyClaims(claims, &token)
 	}

@@ -48,7 +48,9 @@ func signToken(key jose.JSONWebKey, changes claimMap) string {
 	}
 	maps.Copy(claims, changes)
 	maps.DeleteFunc(claims, func(_ string, value any) bool { _, isAbsent := value.(absent); return isAbsent })
-	signer := require.Value(jose.NewSigner(jose.SigningKey{Algorithm: jose.SignatureAlgorithm(key.Algorithm), Key: key}, nil))
+	signer := require.Value(
+		jose.NewSigner(jose.SigningKey{Algorithm: jose.SignatureAlgorithm(key.Algorithm), Key: key}, nil),
+	)
 	return require.Value(require.Value(signer.Sign(require.Value(json.Marshal(claims)))).CompactSerialize())
 }
 
@@ -96,9 +98,14 @@ func (p *testProvider) RoundTrip(request *http.Request) (*http.Response, error) 
 
 func startProvider(t testing.TB, claimNames map[string]string, isHung bool, keys ...jose.JSONWebKey) *testProvider {
 	p := &testProvider{keys: keys, isHung: isHung}
-	p.Verifier = New(Config{Issuer: testIssuer, ClientID: "web", Audiences: []string{"agents"}, ClaimNames: claimNames}, Dependencies{
-		GetTime: time.Now, GetLifecycle: func(string) tenant.Lifecycle { return p.lifecycle }, Logger: slog.New(slog.DiscardHandler),
-	})
+	p.Verifier = New(
+		Config{Issuer: testIssuer, ClientID: "web", Audiences: []string{"agents"}, ClaimNames: claimNames},
+		Dependencies{
+			GetTime:      time.Now,
+			GetLifecycle: func(string) tenant.Lifecycle { return p.lifecycle },
+			Logger:       slog.New(slog.DiscardHandler),
+		},
+	)
 	p.client.Transport = p
 	var running sync.WaitGroup
 	running.Go(func() { _ = p.Run(t.Context()) })
@@ -106,11 +113,13 @@ func startProvider(t testing.TB, claimNames map[string]string, isHung bool, keys
 	return p
 }
 
-// requireResult requires that verifying credential succeeds if expected is empty, or else has it in its status and error.
+// requireResult requires that verifying credential succeeds if expected is empty, or else has it in its status and
+// error.
 func (p *testProvider) requireResult(t *testing.T, credential, expected string) tenant.Token {
 	t.Helper()
 	token, err := p.VerifyToken(t.Context(), credential)
-	if (err == nil) != (expected == "") || err != nil && !strings.Contains(fmt.Sprint(int(status.GetCode(err)), " ", err), expected) {
+	if (err == nil) != (expected == "") ||
+		err != nil && !strings.Contains(fmt.Sprint(int(status.GetCode(err)), " ", err), expected) {
 		t.Errorf("expected the error %q, actual %v", expected, err)
 	}
 	return token
@@ -119,13 +128,17 @@ func (p *testProvider) requireResult(t *testing.T, credential, expected string) 
 func TestClaimsBecomeAToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key, now := newKey("a"), time.Now().UTC()
-		p := startProvider(t, map[string]string{scopesClaim: "scope", selectorClaim: "https://example.com/teams"}, false, key)
+		p := startProvider(t, map[string]string{scopesClaim: "scope", selectorClaim: "https://example.com/teams"},
+			false, key)
 		require.Equal(t, tenant.Token{
 			ID: "oidc:ops@example.com", Tenant: "acme", Scopes: []tenant.Scope{tenant.ScopeRead, tenant.ScopeTokens},
 			Selectors: labelpolicy.Policy{`{team="red"}`, `{team="blue"}`}, Created: now, Expires: now.Add(time.Hour),
 		}, p.requireResult(t, signToken(key, claimMap{
-			"aud": []string{"other", "agents"}, "email": "ops@example.com", "ringlog_tenant": []string{"acme"},
-			"scope": "openid tokens operator metrics read", "https://example.com/teams": []string{`{team="red"}`, `{team="blue"}`},
+			"aud":                       []string{"other", "agents"},
+			"email":                     "ops@example.com",
+			"ringlog_tenant":            []string{"acme"},
+			"scope":                     "openid tokens operator metrics read",
+			"https://example.com/teams": []string{`{team="red"}`, `{team="blue"}`},
 		}), ""))
 		unverified := claimMap{"scope": []string{"write"}, "email": "ops@example.com", "email_verified": false}
 		require.Equal(t, "oidc:u1", p.requireResult(t, signToken(key, unverified), "").GetActor())
@@ -166,9 +179,15 @@ func TestBadTokensAreRefusedWithTheirCause(t *testing.T) {
 		}), "at least one selector")
 		p.requireResult(t, signToken(newKey("a"), nil), "401 invalid token: failed to verify signature")
 		p.requireResult(t, signToken(newKey(""), nil), "401 invalid token: failed to verify signature")
-		symmetric := jose.JSONWebKey{Key: []byte(key.Public().Key.(ed25519.PublicKey)), KeyID: "a", Algorithm: string(jose.HS256)}
+		symmetric := jose.JSONWebKey{
+			Key:       []byte(key.Public().Key.(ed25519.PublicKey)),
+			KeyID:     "a",
+			Algorithm: string(jose.HS256),
+		}
 		p.requireResult(t, signToken(symmetric, nil), "unexpected signature algorithm")
-		unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(signToken(key, nil), ".")[1] + "."
+		unsigned := base64.RawURLEncoding.EncodeToString(
+			[]byte(`{"alg":"none"}`),
+		) + "." + strings.Split(signToken(key, nil), ".")[1] + "."
 		p.requireResult(t, unsigned, "unexpected signature algorithm")
 		p.requireResult(t, "..", "401 invalid token")
 	})
@@ -188,7 +207,9 @@ func TestCachedTokenEndsWithItsExpiryItsKeyOrItsTenant(t *testing.T) {
 		p.requireResult(t, old, "no key with the ID")
 		p.requireResult(t, rotated, "")
 
-		p.lifecycle.DeleteRequests = []tenant.DeleteRequest{{ID: "d", Query: model.AllStreamsQuery, Created: time.Now()}}
+		p.lifecycle.DeleteRequests = []tenant.DeleteRequest{
+			{ID: "d", Query: model.AllStreamsQuery, Created: time.Now()},
+		}
 		p.requireResult(t, rotated, "does not follow the deletion")
 		time.Sleep(time.Second)
 		later := signToken(second, nil)
@@ -263,7 +284,8 @@ func TestFloodOfBadTokensDelaysNeitherCachedTokensNorTheProvider(t *testing.T) {
 }
 
 func TestValidateNamesTheWrongFlag(t *testing.T) {
-	require.NoError(t, errors.Join(Config{}.Validate(), Config{Issuer: "http://localhost:8080", ClientID: "web"}.Validate()))
+	require.NoError(t,
+		errors.Join(Config{}.Validate(), Config{Issuer: "http://localhost:8080", ClientID: "web"}.Validate()))
 	for expected, config := range map[string]Config{
 		"require --oidc-issuer":     {ClientID: "web"},
 		"must be an https URL":      {Issuer: "http://provider.invalid", ClientID: "web"},
@@ -276,7 +298,11 @@ func TestValidateNamesTheWrongFlag(t *testing.T) {
 }
 
 func BenchmarkVerifyToken(b *testing.B) {
-	key := jose.JSONWebKey{Key: require.Value(rsa.GenerateKey(rand.Reader, 2048)), KeyID: "a", Algorithm: string(jose.RS256)}
+	key := jose.JSONWebKey{
+		Key:       require.Value(rsa.GenerateKey(rand.Reader, 2048)),
+		KeyID:     "a",
+		Algorithm: string(jose.RS256),
+	}
 	p, credential := startProvider(b, nil, false, key), signToken(key, nil)
 	require.Value(p.VerifyToken(b.Context(), credential))
 	b.Run("cached", func(b *testing.B) {

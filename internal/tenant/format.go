@@ -14,7 +14,7 @@ import (
 // The objects are described in docs/formats/tenants.md.
 const (
 	formatVersion = 4
-	// teamTokenFormat replaces formatVersion in a page with a token of teamTokenFeature, so that no earlier release reads it.
+	// teamTokenFormat replaces formatVersion in a page with a token of teamTokenFeature. Earlier releases refuse it.
 	teamTokenFormat = 5
 	// queryErasureFormat does the same in an object with a member of QueryErasureFeature.
 	queryErasureFormat = teamTokenFormat

@@ -120,7 +120,8 @@ func decodePage(key string, data []byte, target *page) error {
 func (p *page) decodeChangedLines(previous *page) bool {
 	head, overrides, tokens, isLarge := splitLargePage(p.encoded)
 	_, previousOverrides, previousTokens, _ := splitLargePage(previous.encoded)
-	return isLarge && json.Unmarshal([]byte(head+"}"), p) == nil && (p.Format == formatVersion || p.Format == teamTokenFormat) &&
+	return isLarge && json.Unmarshal([]byte(head+"}"), p) == nil &&
+		(p.Format == formatVersion || p.Format == teamTokenFormat) &&
 		decodeEntries(overrides, previousOverrides, previous.Overrides, &p.Overrides) && decodeEntries(tokens, previousTokens, previous.Tokens, &p.Tokens)
 }
 

@@ -58,23 +58,32 @@ func TestTeamTokenPageFormat(t *testing.T) {
 	}
 	written := page{header: header{teamTokenFormat, 1}, Tokens: map[string]storedToken{token.ID: {token, []byte{1}}}}
 	var decoded page
-	require.NoError(t, decodePage("page", goldentest.Read(t, "v5-page.json", require.Value(encodeObject(written))), &decoded))
+	require.NoError(t,
+		decodePage("page", goldentest.Read(t, "v5-page.json", require.Value(encodeObject(written))), &decoded))
 	require.Equal(t, token, decoded.Tokens[token.ID].Token)
 }
 
 func TestTenantCreatesALimitedNumberOfTokens(t *testing.T) {
 	registry, now := NewRegistry(buckettest.NewMemory()), time.Now()
-	registry.IsFeatureActive, registry.getTime = func(version.Feature) bool { return true }, func() time.Time { return now }
+	registry.IsFeatureActive = func(version.Feature) bool { return true }
+	registry.getTime = func() time.Time { return now }
 	administrator := Token{ID: "oidc:admin", Tenant: "acme", Scopes: []Scope{ScopeRead, ScopeTokens}}
 	request := require.Value(registry.DelegateToken(administrator, TokenRequest{Scopes: []Scope{ScopeRead}}))
-	created := require.Value(registry.CreateTokens(t.Context(), slices.Repeat([]TokenRequest{request}, maxDelegatedTokens)))
+	created := require.Value(
+		registry.CreateTokens(t.Context(), slices.Repeat([]TokenRequest{request}, maxDelegatedTokens)),
+	)
 	require.NoError(t, registry.RevokeToken(t.Context(), created[0].ID))
 	_, err := registry.DelegateToken(administrator, request)
 	require.ErrorCode(t, err, status.Conflict)
-	require.Value(registry.DelegateToken(Token{Tenant: "other", Scopes: request.Scopes}, TokenRequest{Scopes: request.Scopes}))
+	require.Value(
+		registry.DelegateToken(Token{Tenant: "other", Scopes: request.Scopes}, TokenRequest{Scopes: request.Scopes}),
+	)
 
 	now = now.Add(delegatedTokenPeriod)
-	require.Value(registry.CreateTokens(t.Context(), []TokenRequest{require.Value(registry.DelegateToken(administrator, request))}))
+	require.Value(
+		registry.CreateTokens(t.Context(),
+			[]TokenRequest{require.Value(registry.DelegateToken(administrator, request))}),
+	)
 	_, err = registry.DelegateToken(administrator, request)
 	require.ErrorCode(t, err, status.Conflict)
 }

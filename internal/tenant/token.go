@@ -53,7 +53,7 @@ type Token struct {
 	// Selectors, unless it is empty, limits the token to some streams of its tenant.
 	Selectors   labelpolicy.Policy `json:"selectors,omitempty"`
 	Description string             `json:"description,omitzero"`
-	// CreatedBy is the audit.Entry.Actor of the tenant's administrator that has created the token. It is empty for an operator.
+	// CreatedBy is the audit.Entry.Actor of the tenant's administrator that has created the token, if one has.
 	CreatedBy string    `json:"created_by,omitzero"`
 	Created   time.Time `json:"created"`
 	// Expires is the zero time if the token never expires, and Revoked unless it was revoked.
@@ -118,26 +118,28 @@ func (t Token) validate() error {
 	}
 	if t.HasScope(ScopeMetrics) {
 		if t.Tenant != "" || len(t.Scopes) > 1 || len(t.Selectors) > 0 {
-			return status.Errorf(status.InvalidArgument, "an operator or metrics token cannot have a tenant, a selector or another scope")
+			return status.Errorf(status.InvalidArgument,
+				"an operator or metrics token cannot have a tenant, a selector or another scope")
 		}
 		return nil
 	}
 	isUnknown := func(scope Scope) bool { return !slices.Contains(TenantScopes, scope) }
 	if len(t.Scopes) == 0 || slices.ContainsFunc(t.Scopes, isUnknown) {
-		return status.Errorf(status.InvalidArgument, "scopes are %q; expected any of %s, or else operator or metrics", t.Scopes, TenantScopes)
+		return status.Errorf(status.InvalidArgument,
+			"scopes are %q; expected any of %s, or else operator or metrics", t.Scopes, TenantScopes)
 	}
 	if err := model.ValidateTenantID(t.Tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
 	}
 	if len(t.Selectors) > 0 && (t.HasScope(ScopeWrite) || t.HasScope(ScopeRules) || t.HasScope(ScopeDelete)) {
-		return status.Errorf(status.InvalidArgument, "scopes are %q, but a token with a selector can have only read and "+
-			"tokens, since pushes, rules and deletions concern all streams; create a separate token for those", t.Scopes)
+		return status.Errorf(status.InvalidArgument, "scopes are %q, but a token with a selector can have only "+
+			"read and tokens, since pushes, rules and deletions concern all streams; use another token", t.Scopes)
 	}
 	return t.Selectors.Validate()
 }
 
 // teamTokenFeature covers the tokens for which needsTeamFormat holds. An earlier release would ignore their selectors.
-var teamTokenFeature = version.Feature{Name: "a token with a selector or the scope tokens, or one that a tenant creates", Version: 3}
+var teamTokenFeature = version.Feature{Name: "a selector, the scope tokens or a tenant's own token", Version: 3}
 
 // needsTeamFormat reports whether a page with t must have teamTokenFormat.
 func (t Token) needsTeamFormat() bool {
@@ -231,7 +233,8 @@ func (r *Registry) createTokens(ctx context.Context, requests []TokenRequest, co
 			err = status.Errorf(status.InvalidArgument, "selectors is empty; omit it to permit all streams")
 		}
 		if err == nil && token.needsTeamFormat() && !r.IsFeatureActive(teamTokenFeature) {
-			err = status.Errorf(status.Unimplemented, "%s needs cluster version %d; run 'ringlog admin finalize-upgrade'",
+			err = status.Errorf(status.Unimplemented,
+				"%s needs cluster version %d; run 'ringlog admin finalize-upgrade'",
 				teamTokenFeature.Name, teamTokenFeature.Version)
 		}
 		if err != nil {

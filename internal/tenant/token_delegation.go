@@ -16,11 +16,13 @@ const maxDelegatedTokens, delegatedTokenPeriod = 1000, 30 * 24 * time.Hour
 // CheckCovers returns status.PermissionDenied if other grants a tenant, a scope or a stream that t does not.
 func (t Token) CheckCovers(other Token) error {
 	if other.Tenant != t.Tenant {
-		return status.Errorf(status.PermissionDenied, "tenant is %.200q, but your token belongs to %q", other.Tenant, t.Tenant)
+		return status.Errorf(status.PermissionDenied, "tenant is %.200q, but your token belongs to %q", other.Tenant,
+			t.Tenant)
 	}
 	for _, scope := range other.Scopes {
 		if !t.HasScope(scope) {
-			return status.Errorf(status.PermissionDenied, "scopes has %.100q, but your token has only %s", scope, t.Scopes)
+			return status.Errorf(status.PermissionDenied, "scopes has %.100q, but your token has only %s", scope,
+				t.Scopes)
 		}
 	}
 	if !t.Selectors.Contains(other.Selectors) {
@@ -43,7 +45,9 @@ func (r *Registry) DelegateToken(administrator Token, request TokenRequest) (Tok
 	if err := request.Selectors.Validate(); err != nil {
 		return request, err
 	}
-	if err := administrator.CheckCovers(Token{Tenant: request.Tenant, Scopes: request.Scopes, Selectors: request.Selectors}); err != nil {
+	if err := administrator.CheckCovers(
+		Token{Tenant: request.Tenant, Scopes: request.Scopes, Selectors: request.Selectors},
+	); err != nil {
 		return request, err
 	}
 	if limit := administrator.Expires; !limit.IsZero() && (request.Expires.IsZero() || request.Expires.After(limit)) {
@@ -55,8 +59,8 @@ func (r *Registry) DelegateToken(administrator Token, request TokenRequest) (Tok
 		return token.CreatedBy == "" || isOld && token.CheckValid(r.getCurrentTime) != nil
 	})
 	if len(counted) >= maxDelegatedTokens {
-		return request, status.Errorf(status.Conflict, "tenant %q has created %d tokens that are valid or under 30 days "+
-			"old, which is the limit; an operator can create more", request.Tenant, len(counted))
+		return request, status.Errorf(status.Conflict, "tenant %q has created %d tokens that are valid or under 30 "+
+			"days old, which is the limit; an operator can create more", request.Tenant, len(counted))
 	}
 	return request, nil
 }

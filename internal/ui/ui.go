@@ -17,14 +17,14 @@ const (
 // contentSecurityPolicy permits only the node's own files and API. With Trusted Types required, the browser also
 // refuses every DOM call that would parse a string as HTML.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types worker; " +
-	"connect-src 'self'"
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; " +
+	"trusted-types worker; connect-src 'self'"
 
 //go:embed index.html static
 var files embed.FS
 
-// ServeFile answers a request that matched PagePattern or AssetPattern. Unless tokenURL is empty, the page may also call
-// its origin, to sign in.
+// ServeFile answers a request that matched PagePattern or AssetPattern. Unless tokenURL is empty, the page may also
+// call its origin, to sign in.
 func ServeFile(writer http.ResponseWriter, request *http.Request, tokenURL string) {
 	header, policy := writer.Header(), contentSecurityPolicy
 	if parsed, err := url.Parse(tokenURL); err == nil && parsed.Host != "" {

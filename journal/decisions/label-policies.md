@@ -46,8 +46,10 @@ found by reading the code, after the comparison test had passed: it omits `stats
 
 ## What is refused
 
-Rules, alerts, usage and delete requests belong to the whole tenant, so they answer 403. Restricting rules would need an owner and a policy
-for each group, in the stored format. Restricting pushes would need the policy in each forwarded body, and a partial rejection that agents drop.
+Rules, alerts, usage and delete requests belong to the whole tenant, so they answer 403. Showing a team the rules and delete requests whose selectors lie within
+its policy needs no stored field, but is unsafe: a rule keeps its alerts when an edit narrows its expression, and a processed request loses its query.
+Rules therefore need an owner and a policy for each group, in the stored format.
+Restricting pushes would need the policy in each forwarded body, and a partial rejection that agents drop.
 So a token with a selector cannot push. The header is ignored on pushes, as Grafana documents for its own label policies: a gateway sends it with every
 request of a user, and a 403 would lose lines.
 

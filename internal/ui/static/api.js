@@ -68,7 +68,9 @@ export class ApiClient {
     } finally {
       clearTimeout(timer);
     }
-    if (response.status === 401 && !this.token) throw new Error("A token is required. Enter it in the Token field.");
+    if (response.status === 401 && !this.token) {
+      throw new Error("A token is required. Enter it in the Token field, or use Sign in if this page has it.");
+    }
     const { ok, status } = response;
     if (!ok) throw Object.assign(new Error(`${body.trim()} (HTTP ${status})`), { status });
     return { headers: response.headers, body: JSON.parse(body) };
