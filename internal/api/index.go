@@ -36,7 +36,7 @@ func (p *parameters) getSelector() model.Selector {
 		return selector
 	}
 	if query := p.parseQuery(p.values.Get("query"), labelpolicy.Restriction{}); query != nil && query.Log != nil {
-		return query.Log.Selector()
+		return query.GetWrittenSelector()
 	}
 	p.fail("the parameter query must be a selector or a log query, not a metric query")
 	return nil

@@ -21,7 +21,7 @@ func (p *parameters) getStreamRequest(tenantID string, defaultSince time.Duratio
 			if text != "" {
 				p.runInSlot(func() error {
 					selector, err := logql.ParseSelector(text)
-					request.Selectors = append(request.Selectors, selector)
+					request.Selectors = append(request.Selectors, selector.Simplify())
 					return err
 				})
 			}

@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/model"
-	"ringlog/internal/textsearch"
 )
 
 // SharedRecord is a record whose lines are decompressed once for any number of scans, which may be concurrent. Each block
@@ -102,7 +101,7 @@ func (s *Scanner) excludeRun(run serviceRun) bool {
 		return false
 	}
 	for _, clause := range requirement {
-		if !slices.ContainsFunc(clause, func(literal *textsearch.Literal) bool { return literal.Match(lines[run.lineStart:run.lineEnd]) }) {
+		if !clause.Match(lines[run.lineStart:run.lineEnd]) {
 			s.stats.LinesProcessed += int64(run.rowCount)
 			s.stats.BytesProcessed += int64(run.rawBytes)
 			return true

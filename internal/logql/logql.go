@@ -121,6 +121,22 @@ func (q *Query) WithCurrentTime(currentTime int64) *Query {
 	return compiled
 }
 
+// PoolOperands returns the result of metric.PoolOperands for the metric query q, or nil if it has none. Workers get its text, so
+// they need not agree on the rules.
+func (q *Query) PoolOperands() *Query {
+	tree := metric.PoolOperands(q.tree)
+	if tree == q.tree || q.CallsNow() {
+		return nil
+	}
+	// The new tree may exceed a limit, such as that on the depth.
+	pooled, err := ParseCanonical(Canonical{Text: syntax.Format(tree)})
+	if err != nil {
+		return nil
+	}
+	pooled.Exclusions = q.Exclusions
+	return pooled
+}
+
 // GetCanonical returns the form of q.WithCurrentTime(currentTime) that another node can compile.
 func (q *Query) GetCanonical(currentTime int64) Canonical {
 	if !q.CallsNow() {
@@ -133,6 +149,9 @@ func (q *Query) GetCanonical(currentTime int64) Canonical {
 func NewSelectorQuery(selector model.Selector) Canonical {
 	return Canonical{Text: syntax.Format(&syntax.LogQuery{Selector: selector})}
 }
+
+// GetWrittenSelector returns the selector of the log query q with all of its matchers, which Pipeline.Selector simplifies.
+func (q *Query) GetWrittenSelector() model.Selector { return q.tree.(*syntax.LogQuery).Selector }
 
 // String returns the canonical text of q.
 func (q *Query) String() string { return syntax.Format(q.tree) }

@@ -263,7 +263,7 @@ func TestLineFilterDecidesOnlyLiterals(t *testing.T) {
 		"|= `a`": false, "|= `a` or `b` |= `c`": false, "|~ `(?i).*(error|fatal).*`": false,
 		"|= `a` |= `b` |= `c` |= `d`": false, "|= `a` != `b`": false, "|~ `(?i)disk`": false, "!~ `(?i)disk`": true,
 		"|~ `a+b`": true, "|~ `^a`": true,
-		"|~ `a|`": true, "|~ `A(?i)b`": true, "|> `a<_>`": true, "|= ip(`10.0.0.1`)": true, "| decolorize |= `a`": true,
+		"|~ `a|`": false, "!~ `a|`": true, "|~ `A(?i)b`": true, "|> `a<_>`": true, "|= ip(`10.0.0.1`)": true, "| decolorize |= `a`": true,
 	} {
 		leaf := parseQuery(t, `sum(rate({app="a"} `+stages+` [1m]))`).Metric.Leaves()[0]
 		if actual := leaf.ReadsLines(); actual != expected {

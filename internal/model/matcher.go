@@ -33,6 +33,9 @@ type Matcher struct {
 	literals []string
 }
 
+// anyValuePattern is what dashboards send for all values of a variable, so it also matches one with a line break.
+const anyValuePattern = ".*"
+
 // NewMatcher returns a matcher. A regular expression must match the whole label value.
 func NewMatcher(matchType MatchType, name, value string) (Matcher, error) {
 	matcher := Matcher{Type: matchType, Name: name, Value: value}
@@ -44,12 +47,46 @@ func NewMatcher(matchType MatchType, name, value string) (Matcher, error) {
 		slices.Sort(matcher.literals)
 		return matcher, nil
 	}
+	if value == anyValuePattern {
+		value = "(?s)" + value
+	}
 	pattern, err := textsearch.CompileAnchoredRegexp(value)
 	if err != nil {
 		return Matcher{}, fmt.Errorf("invalid regular expression for label %s: %w", name, err)
 	}
 	matcher.pattern = pattern
 	return matcher, nil
+}
+
+// NewListMatcher returns a matcher of the label values that are, or are not, among values. It has no Value, so it cannot be formatted.
+func NewListMatcher(name string, isNegated bool, values []string) Matcher {
+	matcher := Matcher{Type: MatchRegexp, Name: name, literals: slices.Sorted(slices.Values(values))}
+	if isNegated {
+		matcher.Type = MatchNotRegexp
+	}
+	return matcher
+}
+
+// IsNegated reports whether m has the operator != or !~.
+func (m Matcher) IsNegated() bool { return m.Type == MatchNotEqual || m.Type == MatchNotRegexp }
+
+// GetLiterals returns all values that m accepts or, if it is negated, rejects. It returns nil if m is not such a list.
+func (m Matcher) GetLiterals() []string {
+	if m.Type == MatchEqual || m.Type == MatchNotEqual {
+		return []string{m.Value}
+	}
+	return m.literals
+}
+
+// MatchesEverything returns true only if every value satisfies m.
+func (m Matcher) MatchesEverything() bool { return m.Type == MatchRegexp && m.Value == anyValuePattern }
+
+// Simplify returns m as an equality if it is a regular expression for one value. Only equalities narrow the keys and blocks to read.
+func (m Matcher) Simplify() Matcher {
+	if m.Type == MatchRegexp && len(m.literals) == 1 {
+		return Matcher{Type: MatchEqual, Name: m.Name, Value: m.literals[0]}
+	}
+	return m
 }
 
 // Matches reports whether the label value satisfies m.
@@ -86,6 +123,16 @@ func (s Selector) MatchesWithCheckpoints(key StreamKey, counter *checkpoint.Coun
 		}
 	}
 	return true
+}
+
+// Simplify returns an equivalent selector with the result of Matcher.Simplify for each matcher that can reject a value.
+func (s Selector) Simplify() (simplified Selector) {
+	for _, matcher := range s {
+		if !matcher.MatchesEverything() {
+			simplified = append(simplified, matcher.Simplify())
+		}
+	}
+	return simplified
 }
 
 // With returns the selector that has the matchers of s, and those of other that s lacks.

@@ -21,6 +21,7 @@ func (f *BlockFilter) FilterLines(lines []byte, offsets []uint32, keep []bool) {
 		return
 	}
 	f.hasLiteral = append(f.hasLiteral[:0], make([]bool, len(keep))...)
+	first := f.requirement[0].getPasses()
 	for start := 0; start < len(keep); start++ {
 		if !keep[start] {
 			continue
@@ -29,13 +30,16 @@ func (f *BlockFilter) FilterLines(lines []byte, offsets []uint32, keep []bool) {
 		for end < len(keep) && keep[end] {
 			end++
 		}
-		for _, literal := range f.requirement[0] {
+		for _, literal := range first.literals {
 			markLines(literal, lines, offsets[start:end+1], f.hasLiteral[start:end])
 		}
 		start = end
 	}
 	others := f.requirement[1:]
 	for index, hasLiteral := range f.hasLiteral {
+		if !hasLiteral && len(first.sets) > 0 && keep[index] {
+			hasLiteral = first.matchSets(lines[offsets[index]:offsets[index+1]])
+		}
 		keep[index] = hasLiteral && others.Match(lines[offsets[index]:offsets[index+1]])
 	}
 }

@@ -45,14 +45,11 @@ func (s summary) getRequirement() Requirement {
 		return s.requirement
 	}
 	literals, escapes := s.compileTerms()
-	if slices.ContainsFunc(s.terms, func(t term) bool { return t.text == "" }) {
-		return nil
-	}
-	return Requirement{append(literals, escapes...)}
+	return NewClause(append(literals, escapes...)...).Requirement()
 }
 
 // compileTerms returns a literal for each term, and the fold escapes that the terms need.
-func (s summary) compileTerms() (literals, escapes Clause) {
+func (s summary) compileTerms() (literals, escapes []*Literal) {
 	for _, t := range s.terms {
 		literal := newLiteral(t.text, t.hasFoldedLetter)
 		literals = append(literals, literal)
@@ -71,7 +68,15 @@ func (s summary) isSufficient() bool {
 		!slices.ContainsFunc(s.terms, func(t term) bool { return t.hasFoldedLetter && t.hasExactLetter })
 }
 
-func summarize(tree *syntax.Regexp, depth int) summary {
+// summarizer is the analysis of one expression.
+type summarizer struct {
+	// spareClassRunes is the number of characters that further classes within alternations may have beyond maxClassRunes. The
+	// parser makes such classes of a list, whose alternatives id0|id1|…|id9 become id[0-9].
+	spareClassRunes  int
+	alternationDepth int
+}
+
+func (s *summarizer) summarize(tree *syntax.Regexp, depth int) summary {
 	if depth > maxAnalysisDepth {
 		return summary{}
 	}
@@ -82,17 +87,29 @@ func summarize(tree *syntax.Regexp, depth int) summary {
 		syntax.OpNoWordBoundary:
 		return summary{terms: []term{{}}, hasAssertion: true}
 	case syntax.OpLiteral:
+		if text := string(tree.Rune); len(text) == len(tree.Rune) {
+			hasLetter, ignoresCase := slices.ContainsFunc([]byte(text), isLetter), tree.Flags&syntax.FoldCase != 0
+			return summary{terms: []term{{text, hasLetter && ignoresCase, hasLetter && !ignoresCase}}}
+		}
 		parts := make([]summary, len(tree.Rune))
 		for index, character := range tree.Rune {
 			parts[index] = summarizeRune(character, tree.Flags&syntax.FoldCase != 0)
 		}
 		return concatenate(parts)
 	case syntax.OpCharClass:
-		return summarizeClass(tree.Rune)
+		if s.alternationDepth == 0 {
+			return summarizeClass(tree.Rune, maxClassRunes)
+		}
+		result := summarizeClass(tree.Rune, max(min(s.spareClassRunes, utf8.RuneSelf), maxClassRunes))
+		s.spareClassRunes -= len(result.terms)
+		return result
+	case syntax.OpAlternate:
+		s.alternationDepth++
+		defer func() { s.alternationDepth-- }()
 	}
 	parts := make([]summary, len(tree.Sub))
 	for index, child := range tree.Sub {
-		parts[index] = summarize(child, depth+1)
+		parts[index] = s.summarize(child, depth+1)
 	}
 	switch {
 	case tree.Op == syntax.OpCapture:
@@ -112,7 +129,7 @@ func summarize(tree *syntax.Regexp, depth int) summary {
 func summarizeRune(character rune, ignoresCase bool) summary {
 	ranges := []rune{character, character}
 	if !ignoresCase {
-		return summarizeClass(ranges)
+		return summarizeClass(ranges, maxClassRunes)
 	}
 	for other := unicode.SimpleFold(character); other != character; other = unicode.SimpleFold(other) {
 		ranges = append(ranges, other, other)
@@ -120,16 +137,16 @@ func summarizeRune(character rune, ignoresCase bool) summary {
 	if smallest := slices.Min(ranges); smallest < utf8.RuneSelf && isLetter(byte(smallest)) {
 		return summary{terms: []term{{text: string(smallest), hasFoldedLetter: true}}}
 	}
-	return summarizeClass(ranges)
+	return summarizeClass(ranges, maxClassRunes)
 }
 
 // summarizeClass summarizes the characters in ranges, which holds pairs of inclusive bounds.
-func summarizeClass(ranges []rune) summary {
+func summarizeClass(ranges []rune, maxRunes int) summary {
 	var terms []term
 	for bounds := range slices.Chunk(ranges, 2) {
 		for character := bounds[0]; character <= bounds[1]; character++ {
 			// U+FFFD also matches every byte that is not valid UTF-8.
-			if len(terms) == maxClassRunes || character == utf8.RuneError || !utf8.ValidRune(character) {
+			if len(terms) == maxRunes || character == utf8.RuneError || !utf8.ValidRune(character) {
 				return summary{}
 			}
 			terms = append(terms, term{
@@ -143,7 +160,7 @@ func summarizeClass(ranges []rune) summary {
 func alternate(parts []summary) summary {
 	var union summary
 	for _, part := range parts {
-		if part.terms == nil || len(union.terms)+len(part.terms) > maxClauseLiterals {
+		if part.terms == nil {
 			requirements := make([]Requirement, len(parts))
 			for index := range parts {
 				requirements[index] = parts[index].getRequirement()

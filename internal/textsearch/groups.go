@@ -1,4 +1,4 @@
 package textsearch
 
 // SubexpNames is that of package regexp.
-func (r *Regexp) SubexpNames() []string { return r.expression.SubexpNames() }
+func (r *Regexp) SubexpNames() []string { return r.getExpression().SubexpNames() }

@@ -15,29 +15,19 @@ const maxUninterruptedWork = 1 << 18
 // MatchWithCheckpoints is Match, but yields through counter within a line. Its result is void once counter has an error.
 func (r *Regexp) MatchWithCheckpoints(line []byte, counter *checkpoint.Counter) bool {
 	if r.sufficient != nil {
-		return r.sufficient.Match(line) || r.escapes.Match(line) && r.execute(line, counter)
+		return r.sufficient.Match(line) || r.escapes.Match(line) && r.getDFA().match(line, counter)
 	}
-	return r.requirement.Match(line) && r.execute(line, counter)
+	return r.requirement.Match(line) && r.getDFA().match(line, counter)
 }
 
 // FindSubmatchIndex is that of package regexp, with checkpoints as in MatchWithCheckpoints.
 func (r *Regexp) FindSubmatchIndex(line []byte, counter *checkpoint.Counter) []int {
 	// Each step of a thread copies its groups.
-	workPerByte := r.size * (1 + r.expression.NumSubexp()/16)
+	workPerByte := r.size * (1 + r.getExpression().NumSubexp()/16)
 	if work := workPerByte * len(line); work <= maxUninterruptedWork && counter.AddWork(work) == nil {
-		return r.expression.FindSubmatchIndex(line)
+		return r.getExpression().FindSubmatchIndex(line)
 	}
-	return r.expression.FindReaderSubmatchIndex(&countingReader{line, workPerByte, counter})
-}
-
-func (r *Regexp) execute(line []byte, counter *checkpoint.Counter) bool {
-	if automaton := r.getDFA(); automaton != nil {
-		return counter.AddWork(len(line)) == nil && automaton.match(line)
-	}
-	if work := r.size * len(line); work <= maxUninterruptedWork {
-		return counter.AddWork(work) == nil && r.expression.Match(line)
-	}
-	return r.expression.MatchReader(&countingReader{line, r.size, counter})
+	return r.getExpression().FindReaderSubmatchIndex(&countingReader{line, workPerByte, counter})
 }
 
 // countingReader reads text, and ends early once counter has an error.

@@ -4,7 +4,6 @@ package textsearch
 
 import (
 	"bytes"
-	"strings"
 )
 
 // Literal is a substring prepared for searching. A search compares the two rarest bytes of the substring with many
@@ -75,13 +74,18 @@ func toLower(character byte) byte {
 // bytesByFrequency lists bytes from the most to the least frequent in typical logs. All others are rarer.
 const bytesByFrequency = "\xff\xd0\xd1 \"e0ta1r:so2incd.-3l45,68/97pu=mf_bghvTyIESkwRNOAxCPDFL[]{}MUGBHqjWzVZ()K"
 
-// getRarity returns a rank that is higher for a rarer byte.
-func getRarity(character byte) int {
-	if index := strings.IndexByte(bytesByFrequency, character); index >= 0 {
-		return index
+var rarities = func() (ranks [256]uint8) {
+	for character := range ranks {
+		ranks[character] = uint8(len(bytesByFrequency))
 	}
-	return len(bytesByFrequency)
-}
+	for rank, character := range []byte(bytesByFrequency) {
+		ranks[character] = uint8(rank)
+	}
+	return ranks
+}()
+
+// getRarity returns a rank that is higher for a rarer byte.
+func getRarity(character byte) int { return int(rarities[character]) }
 
 // findRarestOffsets returns the offsets of two rare bytes of the non-empty text.
 func findRarestOffsets(text []byte) [2]int {

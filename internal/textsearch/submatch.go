@@ -38,8 +38,8 @@ type continuation func(position int) bool
 
 // NewSubmatchFinder returns a finder of the groups of r.
 func (r *Regexp) NewSubmatchFinder() *SubmatchFinder {
-	prefix, _ := r.expression.LiteralPrefix()
-	f := &SubmatchFinder{regexp: r, prefix: []byte(prefix), bounds: make([]int, 2*r.expression.NumSubexp()+2)}
+	prefix, _ := r.getExpression().LiteralPrefix()
+	f := &SubmatchFinder{regexp: r, prefix: []byte(prefix), bounds: make([]int, 2*r.getExpression().NumSubexp()+2)}
 	if r.tree != nil {
 		f.matchFrom = f.compileBound(0, f.compileTree(r.tree, f.compileBound(1, func(int) bool { return true })))
 	}

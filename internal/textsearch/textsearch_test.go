@@ -59,6 +59,54 @@ func TestLiteralWithManyCandidates(t *testing.T) {
 	}
 }
 
+func TestClauseEqualsItsLiterals(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1500 {
+		pieces, common := []string{"a", "B", "b", "A", "@", "`", "\x00", "abababab"}[:2+random.IntN(7)], strings.Repeat("b", random.IntN(20))
+		var literals []*Literal
+		for range 1 + random.IntN(100) {
+			literals = append(literals, newLiteral("a"+generateText(random, 8, pieces...)+common, random.IntN(3) == 0))
+		}
+		clause := NewClause(literals...)
+		for range 30 {
+			line := []byte(generateText(random, 12, append(pieces, common, string(literals[random.IntN(len(literals))].text[1:]))...))
+			keep := []bool{true}
+			NewBlockFilter(clause.Requirement()).FilterLines(append(slices.Clip(line), common...), []uint32{0, uint32(len(line))}, keep)
+			if expected := slices.ContainsFunc(literals, func(literal *Literal) bool { return literal.Match(line) }); clause.Match(line) != expected || keep[0] != expected {
+				t.Fatalf("the clause of %d literals on %q: expected %t", len(literals), line, expected)
+			}
+		}
+	}
+}
+
+func TestListOfAnyLengthNeedsNoAutomaton(t *testing.T) {
+	for _, count := range []int{2, 64, 65, 3000} {
+		var ids []string
+		for index := range count {
+			ids = append(ids, fmt.Sprintf("id-%05x", index))
+		}
+		for _, format := range []string{"%s", ".*(%s).*", "(?i)(?:%s)", `"(%s)"`} {
+			compiled, err := CompileRegexp(fmt.Sprintf(format, strings.Join(ids, "|")))
+			if err != nil || !compiled.IsLiteral() && !strings.Contains(format, "(?i)") || len(compiled.Requirement()) != 1 {
+				t.Errorf("%d IDs as %s have the error %v, or no exact clause", count, format, err)
+			}
+		}
+	}
+}
+
+func TestRegexpWithMoreStatesThanItsCache(t *testing.T) {
+	random, lines := rand.New(rand.NewPCG(1, 2)), make([]string, 60)
+	for index := range lines {
+		lines[index] = generateText(random, 1500, "a", "b")
+	}
+	checkRegexp(t, `a[ab]{20}$`, lines, 0)
+	var characters []string
+	for index := range rune(1000) {
+		characters = append(characters, string([]rune{0x4e00 + 2*index, '.', 0x4e01 + 2*index}))
+	}
+	checkRegexp(t, strings.Join(characters, "|"), []string{"\u4e02x\u4e03", "\u4e02x\u4e05", "\u4e02\n\u4e03"}, 0)
+}
+
 func generatePattern(random *rand.Rand, depth int) string {
 	if depth == 0 {
 		return generateText(random, 3, "a", "b", "k", "S", "ak", "é", "\u212a", "\u017f", `\x{FFFD}`, "1", " ", ".", "[ab]", "[kK]",
@@ -130,7 +178,7 @@ func TestRegexpEqualsPackageRegexp(t *testing.T) {
 func FuzzRegexp(f *testing.F) {
 	f.Add(`(?i)disk|\bnet\w+$`, "di\u017f\u212a", "a network")
 	f.Add(`a|\Qb)`, "b)", "ab)")
-	f.Add(`a[ab]{20}$`, strings.Repeat("ab", 20), strings.Repeat("ba", 20)) // Too many states for an automaton.
+	f.Add(`a[ab]{20}$`, strings.Repeat("ab", 20), strings.Repeat("ba", 20))
 	f.Fuzz(func(t *testing.T, pattern, first, second string) {
 		if len(pattern) < 100 {
 			checkRegexp(t, pattern, []string{first, second}, 3)
@@ -153,7 +201,7 @@ func TestRequirement(t *testing.T) {
 		actual := ""
 		for _, clause := range compiled.Requirement() {
 			var texts []string
-			for _, literal := range clause {
+			for _, literal := range clause.literals {
 				texts = append(texts, string(literal.text))
 			}
 			actual += strings.Join(texts, " ") + ";"
@@ -196,6 +244,44 @@ func BenchmarkBlock(b *testing.B) {
 		measure("standard_library/"+pattern, func() {
 			for index := range keep {
 				keep[index] = matchLine(block[offsets[index]:offsets[index+1]])
+			}
+		})
+	}
+}
+
+// BenchmarkList searches lines for lists of absent values, and compiles those.
+func BenchmarkList(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	lines := make([][]byte, 2000)
+	for index := range lines {
+		lines[index] = fmt.Appendf(nil, `{"level":"info","msg":"request completed","path":"/api/v1/orders/%d","name":"customer-%07d","trace_id":"%016x%016x"}`,
+			random.IntN(1e6), random.IntN(1e7), random.Uint64(), random.Uint64())
+	}
+	for name, generateValue := range map[string]func() string{
+		"ids":     func() string { return fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64()) },
+		"names":   func() string { return fmt.Sprintf("customer-%07d", random.IntN(1e7)) },
+		"numbers": func() string { return fmt.Sprint(random.IntN(1e7)) },
+	} {
+		values := make([]string, 1900)
+		for index := range values {
+			values[index] = generateValue()
+		}
+		compile := func() *Regexp {
+			compiled, _ := CompileRegexp(strings.Join(values, "|"))
+			compiled.Match(lines[0])
+			return compiled
+		}
+		b.Run("compile/"+name, func(b *testing.B) {
+			for b.Loop() {
+				compile()
+			}
+		})
+		b.Run("search/"+name, func(b *testing.B) {
+			b.SetBytes(int64(len(bytes.Join(lines, nil))))
+			for compiled := compile(); b.Loop(); {
+				for _, line := range lines {
+					compiled.Match(line)
+				}
 			}
 		})
 	}

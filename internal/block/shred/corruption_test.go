@@ -24,7 +24,7 @@ func readEverything(reader *Reader, source Source, rowCount int, requirement tex
 	if shapesErr == nil && rowCount > 0 {
 		for _, index := range shapes.Shapes[rowShapes[0]] {
 			if piece := shapes.Pieces[index]; piece.Class != ClassNone {
-				_, excludesErr := column.ExcludesValues(piece.Field, 1, textsearch.Clause{textsearch.NewLiteral("a")})
+				_, excludesErr := column.ExcludesValues(piece.Field, 1, textsearch.NewClause(textsearch.NewLiteral("a")))
 				shapesErr = errors.Join(excludesErr, column.ReadField(new(Values), piece.Field, []uint32{0}))
 			}
 		}

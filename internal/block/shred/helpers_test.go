@@ -108,7 +108,7 @@ func (b *testBlock) checkFilter(t testing.TB, column Column, requirement textsea
 	require.NoError(t, column.Filter(requirement, keep))
 	for row, isKept := range keep {
 		if expected := row%17 != 16 && requirement.Match(b.lines.Get(row)); isKept != expected {
-			t.Fatalf("%s: filter %q gives %t for row %d, expected %t: %q", b.name, requirement[0][0].Text(), isKept, row, expected, b.lines.Get(row))
+			t.Fatalf("%s: filter %q gives %t for row %d, expected %t: %q", b.name, requirement[0].GetLiterals()[0].Text(), isKept, row, expected, b.lines.Get(row))
 		}
 	}
 }

@@ -47,6 +47,8 @@ type Reader struct {
 	// valueBudget is the number of strings that further nodes may have. It bounds the memory for an invalid block.
 	valueBudget int
 
+	// work is the sum of the arguments of addWork.
+	work int
 	// timeNodeCount is the number of the parsed nodes that are relative to the timestamps.
 	timeNodeCount int
 	// batchBudget is the number of further strings and bytes that the nodes may rebuild for the current batch.
@@ -268,7 +270,7 @@ func (r *Reader) loadTimestamps() bool {
 
 // addWork reports whether r has no error.
 func (r *Reader) addWork(work int) bool {
-	if r.err == nil {
+	if r.work += work; r.err == nil {
 		r.err = r.Checkpoints.AddWork(work)
 	}
 	return r.err == nil

@@ -119,44 +119,14 @@ func (e *edge) matchValue(s *search, index uint32, before states) states {
 	return e.node.matchValue(s, index, before)
 }
 
-// PredictSections returns the sections that Filter usually reads for requirement.
-func PredictSections(requirement textsearch.Requirement) SectionSet {
-	sections := SectionSet(1 << SectionDirectory)
-	var a automaton
-	for _, clause := range requirement {
-		for _, literal := range clause {
-			a.setLiteral(literal)
-			sections |= a.predictSections()
-		}
-	}
-	return sections
-}
-
-// Filter clears keep[row] unless requirement holds for the row. The result is exact. keep has an element for each row.
-func (c Column) Filter(requirement textsearch.Requirement, keep []bool) error {
-	s := &c.reader.search
-	keep = keep[:c.reader.rowCount]
-	for _, clause := range requirement {
-		s.isFound = frame.ResizeZeroed(s.isFound, len(keep))
-		foundCount := 0
-		for _, literal := range clause {
-			foundCount += s.findRows(c.root, literal, keep)
-		}
-		copy(keep, s.isFound)
-		if foundCount == 0 {
-			break
-		}
-	}
-	return c.reader.err
-}
-
-// findRows sets s.isFound for the rows of keep that contain literal, and returns 0 only if it sets none.
-func (s *search) findRows(root node, literal *textsearch.Literal, keep []bool) (foundCount int) {
+// findRows sets s.isFound for the rows of keep that contain literal.
+func (s *search) findRows(root node, literal *textsearch.Literal, keep []bool) {
 	if len(literal.Text()) == 0 {
-		return copy(s.isFound, keep)
+		copy(s.isFound, keep)
+		return
 	}
 	if !s.markPaths(root, literal) {
-		return 0
+		return
 	}
 	rowWork := s.reader.totalBytes / max(len(keep), 1)
 	candidates := root.findCandidates(s)
@@ -172,10 +142,8 @@ func (s *search) findRows(root node, literal *textsearch.Literal, keep []bool) (
 		s.reader.addWork(rowWork)
 		if root.matchValue(s, uint32(row), 0)&s.complete != 0 && (s.literal == literal || s.verifyValue(root, uint32(row))) {
 			s.isFound[row] = true
-			foundCount++
 		}
 	}
-	return foundCount
 }
 
 // markPaths runs steps 1 to 3, and reports whether any string of root may contain literal, which is not empty.

@@ -47,6 +47,16 @@ func checkSource(t testing.TB, block *testBlock, source Source, random *rand.Ran
 		}
 		block.checkFilter(t, column, drawRequirement(block, random))
 	}
+	if len(rows) > 0 {
+		list := []*textsearch.Literal{textsearch.NewLiteral("absent")}
+		for range random.IntN(6 * minSketchedLiterals) {
+			// A shorter text would select most rows.
+			if text := drawText(block, random); len(text) > 5 {
+				list = append(list, textsearch.NewLiteral(text))
+			}
+		}
+		block.checkFilter(t, column, textsearch.NewClause(list...).Requirement())
+	}
 	checkSketch(t, block, column, rand.New(rand.NewPCG(uint64(len(block.lines.Data)), 0)))
 }
 
@@ -131,7 +141,7 @@ func checkField(t testing.TB, column Column, field int, rows []uint32, values *V
 	example := values.Dictionary.Get(int(values.Indexes[len(rows)/2]))
 	text := string(example[len(example)*(field%3)/3:]) + strings.Repeat("0", field%2)
 	literal, minLength := textsearch.NewLiteral(cmp.Or(text, "x")), len(example)*(field%4/2)
-	isExcluded, err := column.ExcludesValues(field, minLength, textsearch.Clause{literal})
+	isExcluded, err := column.ExcludesValues(field, minLength, textsearch.NewClause(literal))
 	require.NoError(t, err)
 	for position := range rows {
 		value := values.Dictionary.Get(int(values.Indexes[position]))
@@ -169,9 +179,9 @@ func drawRequirement(block *testBlock, random *rand.Rand) textsearch.Requirement
 	first, second := textsearch.NewLiteral(drawText(block, random)), textsearch.NewLiteral(drawText(block, random))
 	switch random.IntN(8) {
 	case 0:
-		return textsearch.Requirement{{first, second}}
+		return textsearch.NewClause(first, second).Requirement()
 	case 1:
-		return textsearch.Requirement{{first}, {second}}
+		return textsearch.Requirement{textsearch.NewClause(first), textsearch.NewClause(second)}
 	case 2, 3:
 		if folded, err := textsearch.CompileRegexp("(?i)" + regexp.QuoteMeta(string(first.Text()))); err == nil && len(folded.Requirement()) > 0 {
 			return folded.Requirement()
@@ -284,6 +294,6 @@ func FuzzLines(f *testing.F) {
 		block := newTestBlock("input", lines)
 		checkBlock(t, block, &encoder, rand.New(rand.NewPCG(3, 3)), 8)
 		column := block.openColumn(t, new(Reader), &MemorySource{block.encodeWith(t, &encoder), block.timestamps})
-		block.checkFilter(t, column, textsearch.Requirement{{textsearch.NewLiteral(text)}})
+		block.checkFilter(t, column, textsearch.Requirement{textsearch.NewClause(textsearch.NewLiteral(text))})
 	})
 }

@@ -123,7 +123,6 @@ func (s *Sketch) Read(decoder *frame.Decoder) {
 type SketchQuery [][]sketchLiteral
 
 type sketchLiteral struct {
-	// text has at most maxLiteralBytes, but windowKeys are those of the whole literal.
 	text       []byte
 	windowKeys []uint32
 }
@@ -132,9 +131,8 @@ type sketchLiteral struct {
 func NewSketchQuery(requirement textsearch.Requirement) SketchQuery {
 	query := make(SketchQuery, len(requirement))
 	for index, clause := range requirement {
-		for _, literal := range clause {
-			text := literal.Text()
-			query[index] = append(query[index], sketchLiteral{text[:min(len(text), maxLiteralBytes)], appendWindowKeys(nil, text)})
+		for _, literal := range clause.GetLiterals() {
+			query[index] = append(query[index], sketchLiteral{literal.Text(), appendWindowKeys(nil, literal.Text())})
 		}
 	}
 	return query
@@ -156,7 +154,7 @@ func (s *Sketch) mayContain(literal sketchLiteral) bool {
 			return false
 		}
 	}
-	return len(s.followers) == 0 || len(literal.text) == 0 || s.mayConcatenate(literal.text)
+	return len(s.followers) == 0 || len(literal.text) == 0 || s.mayConcatenate(literal.text[:min(len(literal.text), maxLiteralBytes)])
 }
 
 func (s *Sketch) getFollowers(symbol uint8) symbolSet {

@@ -24,10 +24,9 @@
 //	6, 7       variance, standard deviation  sum, squares
 //	8, 9       first, last                   value, stream key, timestamp, order
 //	10         quantile                      a list of floats
-//	11         counter rate                  a list of floats, then a timestamp for each
-//	12         counter rate with orders      those of 11, stream keys, then a key offset and an order for each float
+//	12         counter rate                  a list of floats, a timestamp for each, stream keys, then a key offset and an order for each
 //
-// Statistic 12 replaces 11 from cluster version 2 on. Its stream keys are a byte string that holds each key as a byte string.
+// The stream keys of statistic 12 are a byte string that holds each key as a byte string.
 //
 // # Panes
 //

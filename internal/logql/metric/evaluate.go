@@ -139,8 +139,7 @@ func (e *evaluator) build(write func(*vectorBuilder) error) ([]Series, error) {
 		slices.SortFunc(series.Points, func(a, b Point) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		for index := 1; index < len(series.Points); index++ {
 			if series.Points[index].Timestamp == series.Points[index-1].Timestamp {
-				return nil, status.Errorf(status.InvalidArgument,
-					"an operator gives several samples with the labels %.500s at one step", series.Labels)
+				return nil, status.Errorf(status.InvalidArgument, "%w %.500s at one step", ErrEqualLabels, series.Labels)
 			}
 		}
 	}

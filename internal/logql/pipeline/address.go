@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"ringlog/internal/logql/syntax"
@@ -55,13 +56,35 @@ func parseAddress(text []byte) netip.Addr {
 	return address
 }
 
-func (r addressRange) containsAddress(address netip.Addr) bool {
-	address = address.Unmap().WithZone("")
-	return r.first.Compare(address) <= 0 && address.Compare(r.last) <= 0
+// addressSet is sorted ranges that do not overlap. Those of IPv4 come first.
+type addressSet []addressRange
+
+func parseAddressSet(texts ...string) (set addressSet, err error) {
+	ranges := make([]addressRange, len(texts))
+	for index, text := range texts {
+		if ranges[index], err = parseAddressRange(text); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(ranges, func(a, b addressRange) int { return a.first.Compare(b.first) })
+	for _, next := range ranges {
+		if last := len(set) - 1; last < 0 || set[last].last.Less(next.first) {
+			set = append(set, next)
+		} else if set[last].last.Less(next.last) {
+			set[last].last = next.last
+		}
+	}
+	return set, nil
 }
 
-// containsValue reports whether the label value is one address in r, with or without brackets, a zone and a port.
-func (r addressRange) containsValue(value []byte) bool {
+func (s addressSet) containsAddress(address netip.Addr) bool {
+	address = address.Unmap().WithZone("")
+	index, _ := slices.BinarySearchFunc(s, address, func(r addressRange, address netip.Addr) int { return r.last.Compare(address) })
+	return index < len(s) && s[index].first.Compare(address) <= 0
+}
+
+// containsValue reports whether the label value is one address in s, with or without brackets, a zone and a port.
+func (s addressSet) containsValue(value []byte) bool {
 	if host, hasPort := bytes.CutSuffix(bytes.TrimRight(value, "0123456789"), []byte(":")); hasPort && bytes.ContainsAny(host, ".]") {
 		value = host
 	}
@@ -70,12 +93,12 @@ func (r addressRange) containsValue(value []byte) bool {
 	}
 	value, _, _ = bytes.Cut(value, []byte("%"))
 	// Java writes a slash before an address that has no host name.
-	return r.containsAddress(parseAddress(bytes.TrimPrefix(value, []byte("/"))))
+	return s.containsAddress(parseAddress(bytes.TrimPrefix(value, []byte("/"))))
 }
 
-// Match reports whether line holds a whole address in r: a maximal sequence of address characters, apart from the
+// Match reports whether line holds a whole address in s: a maximal sequence of address characters, apart from the
 // punctuation that ends a sentence or a field name.
-func (r addressRange) Match(line []byte) bool {
+func (s addressSet) Match(line []byte) bool {
 	for start := 0; start < len(line); start++ {
 		end := start
 		for end < len(line) && (isIPv4Character(line[end]) || line[end] == ':' || line[end]|0x20-'a' < 6) {
@@ -84,7 +107,7 @@ func (r addressRange) Match(line []byte) bool {
 		if end-start >= len("::") {
 			address := parseIPv6Token(line, start, end)
 			// The dotted end of an address such as 64:ff9b::192.0.2.7 is no address of its own.
-			if r.containsAddress(address) || !address.IsValid() && r.first.Is4() && r.containsIPv4Token(line[start:end]) {
+			if s.containsAddress(address) || !address.IsValid() && s[0].first.Is4() && s.containsIPv4Token(line[start:end]) {
 				return true
 			}
 		}
@@ -95,14 +118,14 @@ func (r addressRange) Match(line []byte) bool {
 
 func isIPv4Character(character byte) bool { return character-'0' <= 9 || character == '.' }
 
-func (r addressRange) containsIPv4Token(text []byte) bool {
+func (s addressSet) containsIPv4Token(text []byte) bool {
 	for start := 0; start < len(text); start++ {
 		end := start
 		for end < len(text) && isIPv4Character(text[end]) {
 			end++
 		}
 		if end-start >= len("0.0.0.0") {
-			if token := bytes.Trim(text[start:end], "."); bytes.Count(token, []byte(".")) == 3 && r.containsAddress(parseAddress(token)) {
+			if token := bytes.Trim(text[start:end], "."); bytes.Count(token, []byte(".")) == 3 && s.containsAddress(parseAddress(token)) {
 				return true
 			}
 		}
@@ -144,17 +167,21 @@ func endsWithEscapeSequence(text []byte) bool {
 	return false
 }
 
-// Requirement returns the leading octets that all addresses of an IPv4 range share, or else the ffff: of a
+// Requirement returns the leading octets that all addresses of each IPv4 range share, or else the ffff: of a
 // mapped address in hexadecimal.
-func (r addressRange) Requirement() textsearch.Requirement {
-	if !r.first.Is4() {
-		return nil
-	}
-	first, last := strings.SplitAfter(r.first.String(), "."), strings.SplitAfter(r.last.String(), ".")
-	shared := 0
-	for shared < len(first) && first[shared] == last[shared] {
-		shared++
+func (s addressSet) Requirement() textsearch.Requirement {
+	var requirements []textsearch.Requirement
+	for _, r := range s {
+		if !r.first.Is4() {
+			return nil
+		}
+		first, last := strings.SplitAfter(r.first.String(), "."), strings.SplitAfter(r.last.String(), ".")
+		shared := 0
+		for shared < len(first) && first[shared] == last[shared] {
+			shared++
+		}
+		requirements = append(requirements, textsearch.NewLiteral(strings.Join(first[:shared], "")).Requirement())
 	}
 	mapped, _ := textsearch.CompileRegexp("(?i):ffff:") // The expression is valid.
-	return textsearch.RequireAny(textsearch.NewLiteral(strings.Join(first[:shared], "")).Requirement(), mapped.Requirement())
+	return textsearch.RequireAny(append(requirements, mapped.Requirement())...)
 }

@@ -40,7 +40,7 @@ func (p *Pipeline) planColumns(output demand) *columnPlan {
 	for _, filter := range p.lineFilters {
 		if !p.isDecidedByScan(filter) {
 			plan.lineFilters = append(plan.lineFilters, filter)
-		} else if len(filter.foldEscapes) > 0 {
+		} else if filter.foldEscapes != nil {
 			plan.foldingFilters = append(plan.foldingFilters, filter)
 		}
 	}
@@ -76,9 +76,7 @@ func readsOnlyLabels(stages []plannedStage, output demand) bool {
 }
 
 func (p *Pipeline) isDecidedByScan(filter *lineFilter) bool {
-	return filter.isLiteral && !filter.negated && slices.ContainsFunc(p.requirement, func(clause textsearch.Clause) bool {
-		return slices.Equal(clause, filter.requirement[0])
-	})
+	return filter.isLiteral && !filter.negated && slices.Contains(p.requirement, filter.requirement[0])
 }
 
 func (s *compiledStage) getInputs() (inputs demand) {

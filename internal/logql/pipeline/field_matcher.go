@@ -11,8 +11,8 @@ import (
 	"ringlog/internal/textsearch"
 )
 
-// maxMatchedPieces bounds the pieces of a block that a fieldMatcher reads.
-const maxMatchedPieces = 32
+// maxMatchedPieces bounds the pieces of a block that a fieldMatcher reads, and maxMatchedLiterals the searches of each piece.
+const maxMatchedPieces, maxMatchedLiterals = 32, 16
 
 // fieldMatcher spares a regular expression the rebuilding of lines, which decodes every field of a block however few rows it
 // needs. Most lines that contain the literals of an expression match it, within one field. A match in a piece of a line is a
@@ -32,9 +32,9 @@ type fieldMatcher struct {
 	text              []byte
 }
 
-// matchesSubstrings reports whether f keeps each line that contains a text which it keeps.
-func (f *lineFilter) matchesSubstrings() bool {
-	return !f.negated && !slices.ContainsFunc(f.operands, func(operand lineMatcher) bool {
+// suitsFieldMatcher reports whether f, which has a requirement, keeps each line that contains a text which it keeps, and has few literals.
+func (f *lineFilter) suitsFieldMatcher() bool {
+	return !f.negated && len(f.requirement[0].GetLiterals()) <= maxMatchedLiterals && !slices.ContainsFunc(f.operands, func(operand lineMatcher) bool {
 		if expression, isRegexp := operand.(*textsearch.Regexp); isRegexp {
 			return expression.MayHaveAssertion()
 		}
@@ -73,7 +73,7 @@ func (m *fieldMatcher) matchRow(row uint32) (isMatch bool, err error) {
 		}
 		m.isTried[pieceIndex] = true
 		piece := &m.shapes.Pieces[pieceIndex]
-		isExcluded := !slices.ContainsFunc(literals, func(literal *textsearch.Literal) bool {
+		isExcluded := !slices.ContainsFunc(literals.GetLiterals(), func(literal *textsearch.Literal) bool {
 			return bytes.Contains(piece.Literal, literal.Text()[:min(len(literal.Text()), literalStartBytes)])
 		})
 		if isExcluded && piece.Class != shred.ClassNone {

@@ -25,8 +25,8 @@ type labelColumn struct {
 	index int
 	// parserCount is the number of leading predicate.parsers whose labels the column includes.
 	parserCount int
-	// required, unless it is empty, means that a filter rejects each row whose source text has none of these literals.
-	required textsearch.Clause
+	// required, unless it is nil, means that a filter rejects each row whose source text has none of these literals.
+	required *textsearch.Clause
 	// isUniform means that all accepted rows are known to have the same code.
 	isUniform bool
 	// If isNumeric is true, plain decimal numbers are not kept as text. Their rows have numberCode, and an

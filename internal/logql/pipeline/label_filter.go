@@ -9,7 +9,6 @@ import (
 
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
-	"ringlog/internal/textsearch"
 )
 
 // viewAsString returns text as a string without copying it. The string must not be used after text has changed.
@@ -77,20 +76,24 @@ func compilePredicate(node syntax.LabelFilter, names *[]string) (stage, error) {
 	switch node := node.(type) {
 	case *syntax.StringFilter:
 		*names = append(*names, node.Matcher.Name)
-		return compileStringFilter(node.Matcher)
+		return compileStringFilter(node.Matcher), nil
 	case *syntax.AddressFilter:
 		*names = append(*names, node.Name, model.ErrorLabel)
-		name := []byte(node.Name)
-		addresses, err := parseAddressRange(node.Range)
-		return func(s *state) bool {
-			value, exists := s.get(name)
-			return s.hasError() || exists && addresses.containsValue(value) != node.Negated
-		}, err
+		return compileAddressFilter(node.Name, node.Negated, node.Range)
 	default:
 		filter := node.(*syntax.NumericFilter)
 		*names = append(*names, filter.Name)
 		return compileNumericFilter(filter), nil
 	}
+}
+
+func compileAddressFilter(labelName string, isNegated bool, ranges ...string) (stage, error) {
+	name := []byte(labelName)
+	addresses, err := parseAddressSet(ranges...)
+	return func(s *state) bool {
+		value, exists := s.get(name)
+		return s.hasError() || exists && addresses.containsValue(value) != isNegated
+	}, err
 }
 
 func comparesErrorLabel(node syntax.LabelFilter) bool {
@@ -114,20 +117,9 @@ func maySelectErrors(node syntax.LabelFilter) bool {
 	return true
 }
 
-func compileStringFilter(matcher model.Matcher) (stage, error) {
-	name := []byte(matcher.Name)
-	matchValue := func(_ *state, value []byte) bool { return matcher.Matches(value) }
-	if matcher.Type == model.MatchRegexp || matcher.Type == model.MatchNotRegexp {
-		// A filter runs for every entry, so it is worth the automaton that a selector does without.
-		expression, err := textsearch.CompileAnchoredRegexp(matcher.Value)
-		if err != nil {
-			return nil, err
-		}
-		matchValue = func(s *state, value []byte) bool {
-			return expression.MatchWithCheckpoints(value, s.checkpoints) == (matcher.Type == model.MatchRegexp)
-		}
-	}
-	isPositive := matcher.Type == model.MatchEqual || matcher.Type == model.MatchRegexp
+func compileStringFilter(matcher model.Matcher) stage {
+	name, isPositive := []byte(matcher.Name), !matcher.IsNegated()
+	matchValue := func(s *state, value []byte) bool { return matcher.MatchesWithCheckpoints(value, s.checkpoints) }
 	return func(s *state) bool {
 		found := s.find(name)
 		if found == nil || found.isRemoved {
@@ -139,7 +131,7 @@ func compileStringFilter(matcher model.Matcher) (stage, error) {
 			return matchValue(s, levelValues[found.level])
 		}
 		return isMatch
-	}, nil
+	}
 }
 
 // hasLongLiteral reports whether the literal of node, such as an ID or a time with nanoseconds, may round to the same float as
@@ -184,8 +176,9 @@ func compileJunction(node *syntax.Junction) (compiledStage, error) {
 		isFilter: true, onlyTests: true, isOr: node.IsOr, testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
 	}
 	var predicates []stage
-	for _, operand := range node.Terms {
-		term, err := compileLabelFilter(operand)
+	for operands, count := node.Terms, 0; len(operands) > 0; operands = operands[count:] {
+		count = countListElements(operands, node.IsOr)
+		term, err := compileList(operands[:count])
 		if err != nil {
 			return compiledStage{}, err
 		}
@@ -215,7 +208,7 @@ func compileJunction(node *syntax.Junction) (compiledStage, error) {
 // which are stored neither in the line nor as metadata.
 func listEqualities(filter syntax.LabelFilter) (labels []model.Label) {
 	if equality, ok := filter.(*syntax.StringFilter); ok {
-		matcher := equality.Matcher
+		matcher := equality.Matcher.Simplify()
 		if matcher.Type == model.MatchEqual && matcher.Value != "" && matcher.Name != model.DetectedLevelLabel && !model.IsErrorLabel(matcher.Name) {
 			labels = append(labels, model.Label{Name: matcher.Name, Value: matcher.Value})
 		}

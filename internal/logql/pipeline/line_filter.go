@@ -22,35 +22,33 @@ type lineFilter struct {
 	keepsEveryLine bool
 	// isLiteral is true if an operand matches every line for which requirement holds, unless the line has one of foldEscapes.
 	isLiteral   bool
-	foldEscapes textsearch.Clause
+	foldEscapes *textsearch.Clause
 }
 
-func compileLineFilter(node *syntax.LineFilter) (*lineFilter, error) {
-	filter := &lineFilter{negated: node.Negated}
+func compileLineFilter(node *syntax.LineFilter) (filter *lineFilter, err error) {
+	filter = &lineFilter{negated: node.Negated}
+	if filter.operands, err = compileLineOperands(node); err != nil {
+		return nil, err
+	}
 	var requirements []textsearch.Requirement
-	for _, operand := range node.Operands {
-		matcher, err := compileLineOperand(node.Type, operand)
-		if err != nil {
-			return nil, err
-		}
-		filter.operands = append(filter.operands, matcher)
-		requirements = append(requirements, matcher.Requirement())
-		if expression, isRegexp := matcher.(*textsearch.Regexp); isRegexp {
-			filter.foldEscapes = append(filter.foldEscapes, expression.GetFoldEscapes()...)
-		}
-		if operand.Text == "" && node.Type != syntax.LinePattern && !node.Negated {
-			filter.keepsEveryLine = true
+	for _, operand := range filter.operands {
+		requirements = append(requirements, operand.Requirement())
+		switch operand := operand.(type) {
+		case *textsearch.Regexp:
+			filter.foldEscapes, filter.keepsEveryLine = operand.GetFoldEscapes(), operand.MatchesEverything() && !node.Negated
+		case *textsearch.Clause:
+			filter.keepsEveryLine = operand.Match(nil) && !node.Negated
 		}
 	}
 	filter.requirement = textsearch.RequireAny(requirements...)
 	filter.isLiteral = len(filter.requirement) > 0 && !slices.ContainsFunc(filter.operands, needsMoreThanLiterals) &&
-		(!filter.negated || len(filter.foldEscapes) == 0)
+		(!filter.negated || filter.foldEscapes == nil)
 	return filter, nil
 }
 
 func needsMoreThanLiterals(operand lineMatcher) bool {
 	switch operand := operand.(type) {
-	case *textsearch.Literal:
+	case *textsearch.Clause:
 		return false
 	case *textsearch.Regexp:
 		return !operand.IsLiteral()
@@ -58,16 +56,42 @@ func needsMoreThanLiterals(operand lineMatcher) bool {
 	return true
 }
 
-func compileLineOperand(filterType syntax.LineFilterType, operand syntax.LineOperand) (lineMatcher, error) {
-	switch {
-	case operand.IsAddress:
-		return parseAddressRange(operand.Text)
-	case filterType == syntax.LineRegexp:
-		return textsearch.CompileRegexp(operand.Text)
-	case filterType == syntax.LinePattern:
-		return compilePatternFilter(operand.Text)
+// compileLineOperands returns one matcher for all addresses, and one for all texts or regular expressions, so that the cost of a
+// line does not depend on their number.
+func compileLineOperands(node *syntax.LineFilter) (matchers []lineMatcher, err error) {
+	var addresses, patterns []string
+	var literals []*textsearch.Literal
+	for _, operand := range node.Operands {
+		switch {
+		case operand.IsAddress:
+			addresses = append(addresses, operand.Text)
+		case node.Type == syntax.LineRegexp:
+			patterns = append(patterns, operand.Text)
+		case node.Type == syntax.LineContains:
+			literals = append(literals, textsearch.NewLiteral(operand.Text))
+		default:
+			matcher, err := compilePatternFilter(operand.Text)
+			if err != nil {
+				return nil, err
+			}
+			matchers = append(matchers, matcher)
+		}
 	}
-	return textsearch.NewLiteral(operand.Text), nil
+	if len(literals) > 0 {
+		matchers = append(matchers, textsearch.NewClause(literals...))
+	}
+	if len(patterns) > 0 {
+		expression, err := textsearch.CompileRegexp(patterns[0], patterns[1:]...)
+		if err != nil {
+			return nil, err
+		}
+		matchers = append(matchers, expression)
+	}
+	if len(addresses) == 0 {
+		return matchers, nil
+	}
+	set, err := parseAddressSet(addresses...)
+	return append(matchers, set), err
 }
 
 // needsLine reports whether a search for literals leaves lines undecided.

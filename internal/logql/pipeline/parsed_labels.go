@@ -166,7 +166,7 @@ func (p *predicate) readFieldWithoutText(column *labelColumn, read fieldRead) (i
 		if p.numbers, isRead, err = p.shredded.ReadNumbers(p.numbers, read.piece.Field, read.rows); isRead {
 			column.setNumbers(read.rows, p.numbers)
 		}
-	case len(column.required) > 0:
+	case column.required != nil:
 		// Any value that the filter rejects will do.
 		if isRead, err = excludesSource(*p.shredded, read.piece, column.required); isRead {
 			column.setCode(read.rows, column.addValue(nil))

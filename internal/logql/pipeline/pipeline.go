@@ -102,9 +102,9 @@ type Columns struct {
 
 // Compile compiles a log query.
 func Compile(query *syntax.LogQuery) (*Pipeline, error) {
-	p := &Pipeline{selector: query.Selector, output: demand{allLabels: true, line: true}}
+	p := &Pipeline{selector: query.Selector.Simplify(), output: demand{allLabels: true, line: true}}
 	seesStoredLine := true
-	for _, node := range query.Stages {
+	for _, node := range combineStages(query.Stages) {
 		var err error
 		if filter, isLineFilter := node.(*syntax.LineFilter); isLineFilter {
 			err = p.addLineFilter(filter, seesStoredLine)

@@ -93,11 +93,11 @@ func (p *predicate) addLineFilterSteps() (deferringSteps []func() error) {
 			p.steps = append(p.steps, p.newLineFilterStep(filter))
 		}
 		switch {
-		case filter.needsLine() && len(filter.requirement) > 0 && filter.matchesSubstrings():
+		case filter.needsLine() && len(filter.requirement) > 0 && filter.suitsFieldMatcher():
 			deferringSteps = append(deferringSteps, (&fieldMatcher{predicate: p, filter: filter}).deferUnmatchedRows)
 		case filter.needsLine():
 			deferringSteps = append(deferringSteps, p.newLineFilterStep(filter))
-		case len(filter.foldEscapes) > 0:
+		case filter.foldEscapes != nil:
 			deferringSteps = append(deferringSteps, p.newFoldEscapeStep(filter))
 		default:
 			continue
@@ -111,7 +111,7 @@ func (p *predicate) addLineFilterSteps() (deferringSteps []func() error) {
 func (p *predicate) newFoldEscapeStep(filter *lineFilter) func() error {
 	search := textsearch.NewBlockFilter(textsearch.Requirement{filter.foldEscapes})
 	return func() error {
-		if len(filter.foldEscapes) == 0 {
+		if filter.foldEscapes == nil {
 			return nil
 		}
 		err := p.searchLines(search)

@@ -21,16 +21,16 @@ func findLongestValue(labels []model.Label) model.Label {
 }
 
 // listSourceLiterals returns literals of which each text that a parser decodes to value contains one.
-func listSourceLiterals(value string) textsearch.Clause {
+func listSourceLiterals(value string) *textsearch.Clause {
 	escapes := []string{`\u`, `\U`, `\x`}
 	if strings.ContainsAny(value, "\"'\\/#") || strings.ContainsFunc(value, unicode.IsControl) {
 		escapes = []string{`\`}
 	}
-	literals := textsearch.Clause{textsearch.NewLiteral(value)}
+	literals := []*textsearch.Literal{textsearch.NewLiteral(value)}
 	for _, escape := range escapes {
 		literals = append(literals, textsearch.NewLiteral(escape))
 	}
-	return literals
+	return textsearch.NewClause(literals...)
 }
 
 // newParsedLabelTest returns block.ScanOptions.ParsedLabel for one of the parsed equalities of c, or nil if a parser cannot run
@@ -72,7 +72,7 @@ func (c *columnPlan) newParsedLabelTest(expected model.Label) *block.ParsedLabel
 }
 
 // excludesValue returns true only if p gives its one label value for none of lines. literals is listSourceLiterals of value.
-func (p *shapeParser) excludesValue(lines shred.Column, value string, literals textsearch.Clause) (isExcluded bool, err error) {
+func (p *shapeParser) excludesValue(lines shred.Column, value string, literals *textsearch.Clause) (isExcluded bool, err error) {
 	shapes, err := lines.ReadShapes()
 	if err != nil {
 		return false, err
@@ -103,7 +103,7 @@ func isSameSource(a, b *shred.Piece) bool { return a.Field == b.Field && a.Class
 
 // excludesSource returns true only if no value of piece has one of literals, or is a blank, which could give way to another
 // source of its label.
-func excludesSource(lines shred.Column, piece *shred.Piece, literals textsearch.Clause) (bool, error) {
+func excludesSource(lines shred.Column, piece *shred.Piece, literals *textsearch.Clause) (bool, error) {
 	return lines.ExcludesValues(piece.Field, len(blanks[piece.Class])+1, literals)
 }
 
@@ -124,7 +124,7 @@ func (p *predicate) newValueSearchStep(expected model.Label) func() error {
 		hasShapes, err := p.readShapes()
 		// The search for an ID pays only if it spares the rebuilding of lines that have no fields.
 		hasText := slices.ContainsFunc(p.shapes.Pieces, func(piece shred.Piece) bool { return piece.Class == shred.ClassAny })
-		if err != nil || hasShapes && readsFields && (len(column.required) == 0 || !hasText) {
+		if err != nil || hasShapes && readsFields && (column.required == nil || !hasText) {
 			return err
 		}
 		if err := p.searchLines(search); err != nil {

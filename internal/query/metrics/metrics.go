@@ -32,6 +32,7 @@ package metrics
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -133,6 +134,8 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 	request.CurrentTime = cmp.Or(request.CurrentTime, s.coordinator.GetCurrentTime())
 	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
 	description.Exclusions = request.Query.Exclusions
+	original := request.Query
+	request.Query = cmp.Or(original.PoolOperands(), original)
 	needsPasses := false
 	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) (err error) {
 		scope, err := s.coordinator.GetScope(ctx, request.Tenant, nil, request.getTimeRange())
@@ -140,20 +143,30 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 			return err
 		}
 		request.retainedRange = scope.TimeRange
-		if !needsPasses {
-			result.Result, err = s.evaluateWhole(ctx, query, &request)
-			needsPasses = metric.IsLimitError(err) && metricPlan.SupportsPasses()
-		}
-		if needsPasses {
-			err = query.RunWithView(ctx, scope.TimeRange, func(*snapshot.View) error {
-				return query.RepeatUntilConsistent(ctx, func() (err error) {
-					result.Result, err = s.evaluateInPasses(ctx, query, &request)
-					return err
-				})
-			})
+		result.Result, err = s.evaluateQuery(ctx, query, &request, &needsPasses)
+		if errors.Is(err, metric.ErrEqualLabels) && request.Query != original {
+			request.Query = original
+			result.Result, err = s.evaluateQuery(ctx, query, &request, &needsPasses)
 		}
 		return err
 	})
+	return result, err
+}
+
+// evaluateQuery sets needsPasses if request exceeds the limits as a whole, so that a restart of the query does not try that again.
+func (s *Service) evaluateQuery(ctx context.Context, query *plan.Query, request *Request, needsPasses *bool) (result logql.Result, err error) {
+	if !*needsPasses {
+		result, err = s.evaluateWhole(ctx, query, request)
+		*needsPasses = metric.IsLimitError(err) && request.Query.Metric.SupportsPasses()
+	}
+	if *needsPasses {
+		err = query.RunWithView(ctx, request.retainedRange, func(*snapshot.View) error {
+			return query.RepeatUntilConsistent(ctx, func() (err error) {
+				result, err = s.evaluateInPasses(ctx, query, request)
+				return err
+			})
+		})
+	}
 	return result, err
 }
 
