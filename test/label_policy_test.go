@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -297,4 +298,33 @@ func TestEndpointsThatCannotBeRestrictedRefuse(t *testing.T) {
 	cursor := anonymous.get("query_range", page...).header.Get("X-Ringlog-Cursor")
 	withHeader.get("query_range", append(page, "cursor="+cursor)...).
 		requireStatus(http.StatusBadRequest, "another query")
+}
+
+func TestSharedQueriesKeepTheirPolicies(t *testing.T) {
+	t.Parallel()
+	cluster, teams := startCluster(t, localcluster.Config{NodeCount: 3}), []string{"red", "blue"}
+	// Only the queries that wait for a permit are shared.
+	cluster.runAdmin(t, "tenant", "set", "acme", "max_concurrent_queries=1").requireExit(0)
+	for _, team := range teams {
+		cluster.getClient(t, 0, "acme").push(newStream(labels{"team": team}, baseTime, "line"))
+	}
+	path := lokiAPIPath + "label/team/values?end=" + formatTime(time.Now())
+	waitUntil(t, "the owner has shared a query", func() bool {
+		var requests sync.WaitGroup
+		for index := range 24 {
+			team := teams[index%2]
+			client := cluster.getClient(t, index%3, "acme").withLabelPolicy("acme", `{team="`+team+`"}`)
+			requests.Go(func() {
+				received, err := client.trySend(http.MethodGet, path, nil)
+				isRefused := received.statusCode == http.StatusTooManyRequests
+				if !isRefused && !strings.Contains(string(received.body), `["`+team+`"]`) {
+					t.Errorf("expected only the team %s, actual %s, %v", team, received.body, err)
+				}
+			})
+		}
+		requests.Wait()
+		return slices.ContainsFunc([]int{0, 1, 2}, func(nodeIndex int) bool {
+			return cluster.getMetric(t, nodeIndex, "ringlog_query_shared_total") > 0
+		})
+	})
 }
