@@ -55,11 +55,8 @@ func (s *services) runLoadMonitor(ctx context.Context) error {
 func (s *services) updateBackpressure(ctx context.Context) error {
 	for s.ingester != nil && wait.Sleep(ctx, admission.UpdateInterval) {
 		saturation, searchShare := s.loadMonitor.GetSaturation()
-		load := admission.Load{
-			Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation(),
-			CoreCount: sched.GetCoreCount(), ReadBacklogs: s.ingester.GetLargeBacklogs,
-		}
-		s.distributor.Backpressure.Update(load)
+		load := admission.Load{Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation()}
+		s.distributor.Backpressure.Update(load, s.ingester.SampleLargeBacklogs(), sched.GetCoreCount())
 	}
 	return nil
 }

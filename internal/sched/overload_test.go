@@ -33,12 +33,12 @@ type overloadModel struct {
 	// costFactor multiplies the costs of pushes and rounds.
 	costFactor float64
 	// No round starts before stallEndTime.
-	stallEndTime  time.Time
-	burstMultiple int
-	backlogs      map[string]int64
-	refusalCounts map[string]int
-	maxBacklog    int64
-	maxProbeTime  time.Duration
+	stallEndTime            time.Time
+	burstMultiple           int
+	backlogs, receivedBytes map[string]int64
+	refusalCounts           map[string]int
+	maxBacklog              int64
+	maxProbeTime            time.Duration
 }
 
 // computeFor holds a slot of class for duration, in steps of at most 10 ms.
@@ -77,7 +77,8 @@ func (m *overloadModel) startTenant(ctx context.Context, tenant string, getMulti
 		for range getMultiple() {
 			burst, class := limiter.GetBurst(), Push
 			limiter.Offer(modelPushBytes)
-			if limiter.Check() != nil || burst.IsAboveBaseline && !m.backpressure.AdmitPush(tenant, burst.BaselineMultiple) {
+			maxMultiple := m.backpressure.GetMaxMultiple(tenant)
+			if limiter.Check() != nil || burst.IsAboveBaseline && maxMultiple > 0 && burst.BaselineMultiple > maxMultiple {
 				m.refusalCounts[tenant]++
 				continue
 			}
@@ -86,6 +87,7 @@ func (m *overloadModel) startTenant(ctx context.Context, tenant string, getMulti
 			}
 			limiter.Charge(modelPushBytes)
 			m.backlogs[tenant] += modelPushBytes
+			m.receivedBytes[tenant] += modelPushBytes
 			m.maxBacklog = max(m.maxBacklog, m.backlogs[tenant])
 			cost := m.getCost(modelPushBytes, 0.02)
 			m.tasks.Go(func() { m.computeFor(ctx, class, tenant, cost) })
@@ -121,7 +123,7 @@ func (m *overloadModel) startTenant(ctx context.Context, tenant string, getMulti
 // startMonitor does what peer.Monitor and the node do with the scheduler's usage.
 func (m *overloadModel) startMonitor(ctx context.Context) {
 	var previousBusyTime, previousSearchTime time.Duration
-	load := admission.Load{CoreCount: 1, ReadBacklogs: func() map[string]int64 { return map[string]int64{"burst": m.backlogs["burst"]} }}
+	var load admission.Load
 	weight := 1 - math.Exp(-admission.UpdateInterval.Seconds()/1.5)
 	m.repeatTask(ctx, admission.UpdateInterval, func() func() {
 		busyTime, searchTime, _ := m.scheduler.ReadUsage()
@@ -131,7 +133,8 @@ func (m *overloadModel) startMonitor(ctx context.Context) {
 		load.Saturation += weight * (busyShare - load.Saturation)
 		load.WriteShare += weight * (busyShare - searchShare - load.WriteShare)
 		load.PeerSaturation = load.Saturation
-		m.backpressure.Update(load)
+		m.backpressure.Update(load, map[string]admission.Backlog{"burst": {UnpublishedBytes: m.backlogs["burst"], ReceivedBytes: m.receivedBytes["burst"]}}, 1)
+		clear(m.receivedBytes)
 		return nil
 	})
 }
@@ -164,7 +167,7 @@ func (m *overloadModel) reduceCapacity(stallTime time.Duration, costMultiple flo
 // runOverloadModel repeats scanCount scans of the bursting tenant's backlog.
 func runOverloadModel(t *testing.T, costFactor float64, scanCount int, test func(*testing.T, *overloadModel)) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
-		m := &overloadModel{scheduler: scheduler, costFactor: costFactor, backlogs: map[string]int64{}}
+		m := &overloadModel{scheduler: scheduler, costFactor: costFactor, backlogs: map[string]int64{}, receivedBytes: map[string]int64{}}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer m.tasks.Wait()
 		defer cancel()
@@ -188,15 +191,16 @@ func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
 	// TestDeepOverloadOfASlowNodeEndsWithinThirtySeconds has the recovery from 3 times the capacity to a rate above the baseline.
 	for loadFactor, recoveryMultiple := range map[float64]int{1.5: 4, 2: 3, 3: 1} {
 		runOverloadModel(t, loadFactor/1.1, 1, func(t *testing.T, m *overloadModel) {
-			first, second := m.runPeriod(admission.BurstFactor, overloadTime), m.runPeriod(admission.BurstFactor, overloadTime)
+			// The first period includes the drain of what was accepted before the limit.
+			first, second := m.runPeriod(admission.BurstFactor, 2*overloadTime), m.runPeriod(admission.BurstFactor, overloadTime)
 			recovery, later := m.runPeriod(recoveryMultiple, 30*time.Second), m.runPeriod(recoveryMultiple, time.Minute)
 			for _, result := range []periodResult{first, second, recovery, later} {
 				if result.quietRefusals > 0 || result.maxProbeTime > maxProbeTime {
 					t.Errorf("at %.1f times the capacity, a baseline was refused or a probe took over %s: %+v", loadFactor, maxProbeTime, result)
 				}
 			}
-			if second.burstRefusals == 0 || second.maxBacklog > first.maxBacklog*11/10 {
-				t.Errorf("at %.1f times the capacity, the backlog keeps growing: %+v, then %+v", loadFactor, first, second)
+			if second.burstRefusals == 0 || second.maxBacklog > first.maxBacklog/2 {
+				t.Errorf("at %.1f times the capacity, the backlog does not shrink: %+v, then %+v", loadFactor, first, second)
 			}
 			// Both rates are in multiples of the baseline, and exclude the quiet tenant.
 			capacity := (admission.BurstFactor+1)/loadFactor - 1

@@ -1,63 +1,57 @@
 package admission
 
 import (
-	"cmp"
 	"math"
 	"sync"
 	"time"
 )
 
 const (
-	// A node lacks CPU time if its saturation exceeds targetSaturation. A limit on pushes starts only if writes alone take over
-	// targetWriteShare. Time outside the slots counts as writes.
-	targetSaturation = 0.9
-	targetWriteShare = 0.65
-	// Below minPeerSaturation, the other nodes have room for this node's part of the publishing.
-	minPeerSaturation = 0.8
-
-	// A node that has had spareHeadroom for minSpareTime is not merely waiting for the other parts of a round.
-	spareHeadroom = 0.1
-	minSpareTime  = 2 * time.Second
-	// Below minLaggingSaturation, a backlog waits for something else than CPU time.
-	minLaggingSaturation = 0.7
-	// minSaturatedTime keeps one round from starting a limit.
-	minSaturatedTime = 2 * time.Second
-	// minBacklogBytesPerCore is twice the size at which a round starts.
-	minBacklogBytesPerCore = 256 << 20
-
-	// minRefusalBytesPerCore leaves room for the backlog of a node's failure beside searches.
-	minRefusalBytesPerCore = 1 << 30
-
-	// A tenant lags from minLaggingFullness of its bound, so that its searches yield long before its pushes are refused.
-	minLaggingFullness = 0.75
-	// Within the refusal threshold, a limit ends once the backlog has been below half of its bound for maxRoundInterval, or writes
-	// have not saturated the node for twice as long.
-	maxRoundInterval = 10 * time.Second
-
 	// UpdateInterval is the time between two calls of Backpressure.Update.
 	UpdateInterval = 500 * time.Millisecond
-	// Load.Saturation is an average, which reaches its target about onsetSampleCount updates after the cores have filled. It
-	// was then over minSampledSaturation.
-	onsetSampleCount     = 5
-	minSampledSaturation = 0.4
-	// A backlog falls with each round, so its usual size is the largest of peakSampleCount samples.
-	peakSampleCount = int(maxRoundInterval / UpdateInterval)
 	// A gap of maxUpdateGap between two updates shows that the process was paused.
 	maxUpdateGap = 3 * time.Second
+	// Rates are measured over observationTime, which covers a few rounds and outlasts a brief slowdown.
+	observationTime    = 25 * time.Second
+	backlogSampleCount = int(observationTime / UpdateInterval)
+	// The mean of loadSampleCount samples ignores the dips between the rounds of an overload.
+	loadSampleCount = 24
+
+	// Writes saturate the cluster if a Load exceeds all of these. Time outside the slots counts as writes. Below minPeerSaturation, the
+	// other nodes have room for this node's part of the publishing.
+	minSaturation     = 0.85
+	minPeerSaturation = 0.75
+	minWriteShare     = 0.65
+	// Load.Saturation is an average, which reaches minSaturation about onsetSampleCount updates after the cores have filled.
+	onsetSampleCount = 4
+
+	// A lasting limit keeps the backlog near what a node publishes in targetBacklogTime, or twice the size at which a round starts.
+	targetBacklogTime      = 8 * time.Second
+	minBacklogBytesPerCore = 256 << 20
+	// maxGraceBytesPerCore starts the limit of a deep overload before observationTime has passed.
+	maxGraceBytesPerCore = 5 << 29
+	// In a catch-up, a round publishes more than arrives meanwhile, so the backlog does not double. maxGrowthFactor adds a margin.
+	maxGrowthFactor = 2.5
+	// These are the time constants with which tenantBacklog.publishRate and tenantBacklog.graceBytes decay.
+	publishTimeConstant, graceTimeConstant = 30 * time.Second, 15 * time.Second
+	// A limit ends once the backlog has been within its threshold for limitTimeout, which outlasts the dip after a long round.
+	limitTimeout = 30 * time.Second
 )
 
-// Load is a sample of the state of a node.
+// Load is a sample of the CPU use of a node.
 type Load struct {
 	// Saturation is that of peer.Load, and PeerSaturation its median over the other nodes. WriteShare is Saturation without searches.
 	Saturation, PeerSaturation, WriteShare float64
-	CoreCount                              int
-	// ReadBacklogs returns the raw size of each large tenant's unpublished data on this node.
-	ReadBacklogs func() map[string]int64
 }
 
-// getHeadroom is negative if the cluster lacks CPU time.
-func (l Load) getHeadroom() float64 {
-	return max(targetSaturation-l.Saturation, minPeerSaturation-l.PeerSaturation)
+func (l Load) isSaturatedByWrites() bool {
+	return l.Saturation > minSaturation && l.PeerSaturation > minPeerSaturation && l.WriteShare > minWriteShare
+}
+
+// Backlog describes a large tenant on one node, in raw bytes.
+type Backlog struct {
+	// ReceivedBytes counts from the previous sample.
+	UnpublishedBytes, ReceivedBytes int64
 }
 
 // Backpressure limits a burst to the rate at which the cluster can publish it. The zero value refuses nothing. It is safe for
@@ -65,116 +59,112 @@ func (l Load) getHeadroom() float64 {
 //
 // Accepting a line takes a fraction of the CPU time that publishing it does, and pushes run first. So a Window, which sees only
 // their latency, admits more than the cluster can sustain, and the unpublished data grows. Each search of the tenant must read all
-// of it, which leaves still less time for publishing.
+// of it.
 //
-// Neither saturation nor a backlog shows an overload: the catch-up after a fault has both. But if a burst fits, a round publishes
-// more than arrives meanwhile, so the backlog never doubles. A tenant's bound is therefore twice its backlog when the node last had
-// CPU time to spare. Near that bound, the tenant is reported as lagging, which slows and limits its costly searches.
-//
-// Refusing a burst that fits is worse than a large backlog, so pushes are refused only above a threshold of at least twice the bound.
-// What accumulates while writes do not saturate the node, as in a stall beside searches, raises that threshold. The admitted rate falls
-// from the whole burst at the threshold to the baseline at twice the threshold. Nothing is refused below it, so ordinary rounds do not
-// prolong the refusals.
+// Neither saturation nor a backlog shows an overload: the catch-up after a fault has both. Refusing a burst that fits is worse than
+// a large backlog, so a limit starts only if writes saturate the cluster, the backlog has grown by maxGrowthFactor since they began to,
+// and it exceeds all that has arrived in observationTime. That threshold then falls to targetBacklogTime of publishing. The admitted
+// rate falls from the whole burst at the threshold to the baseline at twice the threshold.
 type Backpressure struct {
 	mutex      sync.Mutex
 	updateTime time.Time
-	// busyTime is the time of the last update without spareHeadroom, and overloadTime that of the last at which writes saturated the node.
-	busyTime, overloadTime time.Time
-	// samples holds the results of the last calls of Load.ReadBacklogs, oldest first.
-	samples [peakSampleCount + onsetSampleCount - 1]map[string]int64
+	// loads holds the last samples, oldest first.
+	loads   [loadSampleCount]Load
 	tenants map[string]*tenantBacklog
 }
 
 type tenantBacklog struct {
-	startTime time.Time
-	// maxBytes is the bound of the backlog, and halfExceededTime when the backlog last exceeded half of it.
-	maxBytes         int64
-	halfExceededTime time.Time
-	// refusalBytes is the refusal threshold. belowThresholdTime is when the backlog was last within it.
-	refusalBytes       int64
-	belowThresholdTime time.Time
-	// isLimited is set once an overload has kept the backlog above refusalBytes for maxRoundInterval. refusalBytes is then fixed.
-	isLimited bool
-	// maxMultiple is the limit in multiples of the baseline.
-	maxMultiple float64
+	// samples has at most backlogSampleCount+1 elements, oldest first.
+	samples []Backlog
+	// publishRate is the recent maximum of the bytes per second over observationTime.
+	publishRate float64
+	// explainedBytes is the least backlog since writes began to saturate the cluster.
+	explainedBytes int64
+	// graceBytes is the threshold at which a limit starts. It decays during the limit.
+	graceBytes float64
+	// exceededTime is when a limited backlog last exceeded its threshold.
+	exceededTime time.Time
+	maxMultiple  float64
 }
 
-// Update adjusts the limits. It returns the lagging tenants, whose searches must yield to their publishing.
-func (b *Backpressure) Update(load Load) (laggingTenants map[string]bool) {
-	var sizes map[string]int64
-	if load.Saturation > minSampledSaturation {
-		sizes = load.ReadBacklogs()
-	}
+// Update adjusts the limits. backlogs is nil while publishing fails, which ends all limits.
+func (b *Backpressure) Update(load Load, backlogs map[string]Backlog, coreCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	now, headroom := time.Now(), load.getHeadroom()
+	now, previous := time.Now(), b.tenants
 	if now.Sub(b.updateTime) > maxUpdateGap {
-		b.tenants = map[string]*tenantBacklog{}
-		clear(b.samples[:])
+		previous = nil
 	}
 	b.updateTime = now
-	if headroom < spareHeadroom {
-		b.busyTime = now
+	copy(b.loads[:], b.loads[1:])
+	b.loads[loadSampleCount-1] = load
+	var mean Load
+	for _, sample := range b.loads {
+		mean.Saturation += sample.Saturation / loadSampleCount
+		mean.PeerSaturation += sample.PeerSaturation / loadSampleCount
+		mean.WriteShare += sample.WriteShare / loadSampleCount
 	}
-	isOverloaded := headroom < 0 && load.WriteShare > targetWriteShare
-	if isOverloaded {
-		b.overloadTime = now
-	}
-	for tenant, size := range sizes {
-		if b.tenants[tenant] == nil && headroom < 0 {
-			var peakBytes int64
-			for _, sample := range b.samples[:peakSampleCount] {
-				peakBytes = max(peakBytes, sample[tenant])
+	b.tenants = make(map[string]*tenantBacklog, len(backlogs))
+	for tenant, sample := range backlogs {
+		backlog := previous[tenant]
+		if backlog == nil {
+			backlog = &tenantBacklog{explainedBytes: sample.UnpublishedBytes}
+		}
+		b.tenants[tenant] = backlog
+		backlog.addSample(sample)
+		if now.Sub(backlog.exceededTime) >= limitTimeout {
+			backlog.resetThreshold(load.isSaturatedByWrites() || mean.isSaturatedByWrites(), int64(coreCount))
+			if !mean.isSaturatedByWrites() {
+				continue
 			}
-			maxBytes := max(2*cmp.Or(peakBytes, size), minBacklogBytesPerCore*int64(load.CoreCount))
-			refusalBytes := max(2*maxBytes, minRefusalBytesPerCore*int64(load.CoreCount))
-			b.tenants[tenant] = &tenantBacklog{startTime: now, maxBytes: maxBytes, refusalBytes: refusalBytes, belowThresholdTime: now}
 		}
+		backlog.updateLimit(now, minBacklogBytesPerCore*float64(coreCount))
 	}
-	copy(b.samples[:], b.samples[1:])
-	b.samples[len(b.samples)-1] = sizes
-	laggingTenants = map[string]bool{}
-	for tenant, backlog := range b.tenants {
-		fullness := float64(sizes[tenant]) / float64(backlog.maxBytes)
-		if fullness > 0.5 {
-			backlog.halfExceededTime = now
-		}
-		// The CPU use also dips between the rounds of an overload, so nothing raises or ends a threshold that the backlog exceeds.
-		isWithinThreshold := sizes[tenant] <= backlog.refusalBytes
-		if isWithinThreshold {
-			backlog.belowThresholdTime = now
-		}
-		// A bound that ends beside a backlog of over half of it is followed by a higher one.
-		hasEnded := now.Sub(b.busyTime) >= minSpareTime || fullness == 0 || fullness <= 0.5 && headroom >= spareHeadroom
-		if backlog.isLimited {
-			hasEnded = max(now.Sub(backlog.halfExceededTime), now.Sub(b.overloadTime)/2) >= maxRoundInterval
-		}
-		if hasEnded && isWithinThreshold {
-			delete(b.tenants, tenant)
-			continue
-		}
-		backlog.maxMultiple = math.Inf(1)
-		if isWithinThreshold && !backlog.isLimited && now.Sub(b.overloadTime) >= minSpareTime {
-			backlog.refusalBytes = max(backlog.refusalBytes, 2*sizes[tenant])
-		}
-		if max(load.Saturation, load.PeerSaturation) <= minLaggingSaturation || now.Sub(backlog.startTime) < minSaturatedTime {
-			continue
-		}
-		backlog.isLimited = backlog.isLimited || isOverloaded && now.Sub(backlog.belowThresholdTime) >= maxRoundInterval
-		if backlog.isLimited && !isWithinThreshold {
-			backlog.maxMultiple = max((2-float64(sizes[tenant])/float64(backlog.refusalBytes))*BurstFactor, baselineRefillFactor)
-		}
-		if backlog.isLimited || fullness > minLaggingFullness {
-			laggingTenants[tenant] = true
-		}
-	}
-	return laggingTenants
 }
 
-// AdmitPush takes the cluster-wide admitted rate of tenant, and reports whether that is within its limit.
-func (b *Backpressure) AdmitPush(tenant string, baselineMultiple float64) bool {
+func (t *tenantBacklog) addSample(sample Backlog) {
+	t.samples = append(t.samples[max(len(t.samples)-backlogSampleCount, 0):], sample)
+	publishedBytes := t.samples[0].UnpublishedBytes + t.sumReceivedBytes() - sample.UnpublishedBytes
+	t.publishRate = max(t.publishRate*getDecay(publishTimeConstant), float64(publishedBytes)/observationTime.Seconds())
+	t.maxMultiple = 0
+	t.explainedBytes = min(t.explainedBytes, sample.UnpublishedBytes)
+}
+
+func (t *tenantBacklog) sumReceivedBytes() (sum int64) {
+	for _, sample := range t.samples[1:] {
+		sum += sample.ReceivedBytes
+	}
+	return sum
+}
+
+// resetThreshold updates a backlog without a limit.
+func (t *tenantBacklog) resetThreshold(isSaturated bool, coreCount int64) {
+	if !isSaturated {
+		t.explainedBytes = t.samples[max(len(t.samples)-1-onsetSampleCount, 0)].UnpublishedBytes
+	}
+	receivedBytes := t.sumReceivedBytes() * int64(backlogSampleCount) / int64(max(len(t.samples)-1, 1))
+	t.graceBytes = max(float64(min(receivedBytes, maxGraceBytesPerCore*coreCount)), maxGrowthFactor*float64(t.explainedBytes))
+}
+
+func (t *tenantBacklog) updateLimit(now time.Time, minBytes float64) {
+	t.graceBytes *= getDecay(graceTimeConstant)
+	threshold := max(t.graceBytes, t.publishRate*targetBacklogTime.Seconds(), minBytes)
+	if fullness := float64(t.samples[len(t.samples)-1].UnpublishedBytes) / threshold; fullness > 1 {
+		t.exceededTime, t.maxMultiple = now, max((2-fullness)*BurstFactor, baselineRefillFactor)
+	}
+}
+
+// getDecay returns the factor of an exponential decay over UpdateInterval.
+func getDecay(timeConstant time.Duration) float64 {
+	return math.Exp(-UpdateInterval.Seconds() / timeConstant.Seconds())
+}
+
+// GetMaxMultiple returns the limit on the cluster-wide admitted rate of tenant, as a multiple of its baseline, or 0 if it has none.
+func (b *Backpressure) GetMaxMultiple(tenant string) float64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	backlog := b.tenants[tenant]
-	return backlog == nil || baselineMultiple <= backlog.maxMultiple
+	if backlog := b.tenants[tenant]; backlog != nil {
+		return backlog.maxMultiple
+	}
+	return 0
 }

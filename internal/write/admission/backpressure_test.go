@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,8 @@ type clusterModel struct {
 	// searchShare, unless it is 0, is what searches take beside a round. They also fill all other time.
 	searchShare  float64
 	hasIdlePeers bool
+	// idleTime separates two rounds. The capacity is halved for the first slowTime.
+	idleTime, slowTime time.Duration
 }
 
 const (
@@ -26,28 +29,31 @@ const (
 	burstEnd           = 5 * time.Minute
 )
 
-// runBurst returns the mean admitted rate and the largest backlog.
+// runBurst returns the mean admitted rate, and the largest backlog of the last minute.
 func (c clusterModel) runBurst(backpressure *Backpressure) (meanRate, maxBacklog float64) {
 	const smoothingSeconds, minRoundSize = 1.5, 2 * BurstFactor
 	step := UpdateInterval.Seconds()
 	var backlog, roundSize, remainingSize, admittedSize float64
-	load := Load{CoreCount: 1}
+	var load Load
+	var roundTime time.Duration
 	for now := time.Duration(0); now < burstEnd; now += UpdateInterval {
-		rate := float64(BurstFactor)
-		for !backpressure.AdmitPush("large", rate) {
-			rate *= 0.99
+		rate, capacity := cmp.Or(backpressure.GetMaxMultiple("large"), BurstFactor), c.capacity
+		if now < c.slowTime {
+			capacity /= 2
 		}
 		backlog, admittedSize = backlog+rate*step, admittedSize+rate*step
-		maxBacklog = max(maxBacklog, backlog)
+		if now > burstEnd-time.Minute {
+			maxBacklog = max(maxBacklog, backlog)
+		}
 		isStalled := now >= stallStart && now < stallStart+c.stallTime
-		if roundSize == 0 && backlog >= minRoundSize {
+		if roundSize == 0 && backlog >= minRoundSize && now > roundTime+c.idleTime {
 			roundSize, remainingSize = backlog, backlog
 		}
 		writeShare := 0.5
 		if roundSize > 0 && !isStalled {
 			writeShare = 1 - c.searchShare
-			if remainingSize -= c.capacity * step; remainingSize <= 0 {
-				backlog, roundSize = backlog-roundSize, 0
+			if remainingSize -= capacity * step; remainingSize <= 0 {
+				backlog, roundSize, roundTime = backlog-roundSize, 0, now
 			}
 		}
 		weight := 1 - math.Exp(-step/smoothingSeconds)
@@ -56,14 +62,15 @@ func (c clusterModel) runBurst(backpressure *Backpressure) (meanRate, maxBacklog
 		if !c.hasIdlePeers {
 			load.PeerSaturation = load.Saturation
 		}
-		load.ReadBacklogs = func() map[string]int64 {
-			if isStalled && c.isFailing {
-				return nil
-			}
-			return map[string]int64{"large": int64(backlog * modelBaselineBytes), "current": modelBaselineBytes}
+		backlogs := map[string]Backlog{
+			"large":   {UnpublishedBytes: int64(backlog * modelBaselineBytes), ReceivedBytes: int64(rate * step * modelBaselineBytes)},
+			"current": {UnpublishedBytes: modelBaselineBytes, ReceivedBytes: modelBaselineBytes},
+		}
+		if isStalled && c.isFailing {
+			backlogs = nil
 		}
 		time.Sleep(UpdateInterval)
-		backpressure.Update(load)
+		backpressure.Update(load, backlogs, 1)
 	}
 	return admittedSize / burstEnd.Seconds(), maxBacklog
 }
@@ -75,6 +82,7 @@ func TestBackpressureAdmitsABurstThatFits(t *testing.T) {
 		"the catch-up after a kill":    {capacity: 12, stallTime: 3 * time.Second},
 		"the catch-up after an outage": {capacity: 12, stallTime: time.Minute, isFailing: true},
 		"a flood of searches":          {capacity: 8, searchShare: 0.4},
+		"a slowdown at the start":      {capacity: 13, slowTime: 15 * time.Second},
 		"one slow node":                {capacity: 8, hasIdlePeers: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -85,23 +93,24 @@ func TestBackpressureAdmitsABurstThatFits(t *testing.T) {
 	}
 }
 
-func TestBackpressureBoundsTheBacklogOfAnOverloadAndEnds(t *testing.T) {
-	for _, capacity := range []float64{BurstFactor / 1.5, BurstFactor / 3.0} {
+func TestBackpressureBoundsTheBacklogOfAnOverloadInSecondsOfWork(t *testing.T) {
+	const maxWorkSeconds = 30
+	for _, cluster := range []clusterModel{
+		{capacity: BurstFactor / 1.1}, {capacity: BurstFactor / 1.5}, {capacity: BurstFactor / 3.0},
+		{capacity: BurstFactor / 1.5, idleTime: 2 * time.Second},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			var backpressure Backpressure
-			rate, backlog := clusterModel{capacity: capacity}.runBurst(&backpressure)
-			if rate < 0.7*capacity || backlog*modelBaselineBytes > 2.5*minRefusalBytesPerCore {
-				t.Errorf("with a capacity of %.1f, the rate is %.1f and the largest backlog %.0f", capacity, rate, backlog)
+			rate, backlog := cluster.runBurst(&backpressure)
+			if rate < 0.8*cluster.capacity || backlog > maxWorkSeconds*cluster.capacity {
+				t.Errorf("%+v: the rate is %.1f, and the largest backlog %.0f s of work", cluster, rate, backlog/cluster.capacity)
 			}
-			if !backpressure.AdmitPush("large", 1) || !backpressure.AdmitPush("current", BurstFactor) || !backpressure.AdmitPush("small", BurstFactor) {
-				t.Error("the baseline or another tenant is refused")
+			if backpressure.GetMaxMultiple("current") > 0 || backpressure.GetMaxMultiple("small") > 0 {
+				t.Error("another tenant is limited")
 			}
-			for range 20 * time.Second / UpdateInterval {
-				time.Sleep(UpdateInterval)
-				backpressure.Update(Load{Saturation: minSampledSaturation})
-			}
-			if len(backpressure.tenants) > 0 {
-				t.Errorf("with a capacity of %.1f, a limit outlasts the overload", capacity)
+			backpressure.Update(Load{}, map[string]Backlog{"large": {UnpublishedBytes: minBacklogBytesPerCore}}, 1)
+			if actual := backpressure.GetMaxMultiple("large"); actual > 0 {
+				t.Errorf("%+v: a limit of %.1f outlasts the backlog", cluster, actual)
 			}
 		})
 	}

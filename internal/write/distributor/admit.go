@@ -40,7 +40,7 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 		burst = limiter.GetBurst()
 		j.isAboveBaseline = burst.IsAboveBaseline
 		err = limiter.Check()
-		if err == nil && burst.IsAboveBaseline && !d.Backpressure.AdmitPush(j.state.id, burst.BaselineMultiple) {
+		if err == nil && d.exceedsBacklogLimit(j.state, burst) {
 			err = errBurstLimited
 		}
 	})

@@ -2,36 +2,54 @@ package distributor
 
 import (
 	"testing"
+	"testing/iotest"
 	"time"
 
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
-	"ringlog/internal/wait/waittest"
 	"ringlog/internal/write/admission"
 )
 
-func TestSaturatedClusterRefusesOnlyABurstWhoseBacklogGrows(t *testing.T) {
-	c := startCluster(t, 3)
+// limitBacklogs reports growing backlogs of tenants on a saturated node, until they get only their baselines.
+func (n *testNode) limitBacklogs(tenants ...string) {
+	for step := range int64(100) {
+		backlogs := map[string]admission.Backlog{}
+		for _, tenant := range tenants {
+			backlogs[tenant] = admission.Backlog{UnpublishedBytes: step << 30, ReceivedBytes: 1 << 30}
+		}
+		n.Backpressure.Update(admission.Load{Saturation: 1, PeerSaturation: 1, WriteShare: 1}, backlogs, 1)
+	}
+}
+
+// newUnreadableRequest returns a push that fails with status.Unavailable if its body is read.
+func newUnreadableRequest() Request {
+	request := newRequest(make([]byte, 100<<10))
+	request.Body = iotest.ErrReader(errOverloaded)
+	return request
+}
+
+func TestGrowingBacklogRefusesOnlyABurstAndBeforeItsBodyIsRead(t *testing.T) {
+	c := startCluster(t, 12)
+	c.rings.Set(ringtest.Modify(t, c.rings.Current(), func(state *ring.State) { state.ClusterVersion = backlogLimitFeature.Version }))
 	// The first push exceeds the allowance within the baseline, but not that of a burst.
 	c.limits.BaselineBytesPerSecond = 1
-	node := c.nodes[c.rings.Current().Nodes[0].ID]
-	node.mustPush(t, encodeBody(generateLines(3, 1_000_000), "web"))
-	reportBacklog := func(size int64) {
-		node.Backpressure.Update(admission.Load{
-			Saturation: 1, PeerSaturation: 1, WriteShare: 1, CoreCount: 1,
-			ReadBacklogs: func() map[string]int64 { return map[string]int64{testTenant: size, "quiet": size} },
-		})
+	sender := c.getNonMember()
+	sender.forwardHedgeDelay = time.Hour
+	sender.mustPush(t, encodeBody(generateLines(3, 1_000_000), "web"))
+	for _, node := range c.nodes {
+		if node != sender {
+			node.limitBacklogs(testTenant, "quiet")
+		}
 	}
-	reportBacklog(1 << 30)
-	node.mustPush(t, encodeBody([]string{"accepted"}, "web"))
-	size := int64(1 << 30)
-	waittest.WaitUntil(t, time.Minute, "the burst is refused", func() bool {
-		size += 1 << 30
-		reportBacklog(size)
-		_, err := node.Push(t.Context(), newRequest(encodeBody([]string{"excess"}, "web")))
+	// The sender has no backlog, and learns of the limit from a response.
+	waitUntil(t, "the sender refuses the burst by itself", func() bool {
+		_, _ = sender.Push(t.Context(), newRequest(encodeBody([]string{"excess"}, "web")))
+		_, err := sender.Push(t.Context(), newUnreadableRequest())
 		return status.GetCode(err) == status.RateLimited
 	})
 	request := newRequest(encodeBody([]string{"quiet"}, "web"))
 	request.Tenant = "quiet"
-	_, err := node.Push(t.Context(), request)
+	_, err := sender.Push(t.Context(), request)
 	checkNoError(t, err)
 }

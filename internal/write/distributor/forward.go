@@ -91,6 +91,9 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 		if nextHop != target {
 			method, prefix = transport.MethodRelayPush, []byte(target.ID+relaySeparator)
 		}
+		if j.isAboveBaseline {
+			method.Class = transport.ClassExcess
+		}
 		prefix = binary.LittleEndian.AppendUint16(prefix, uint16(len(header)))
 		payload, err = d.config.Client.Call(ctx, nextHop, method.WithBatching(j.batching != quorum.NotBatched), prefix, header, j.request.Body)
 	}
@@ -109,6 +112,7 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 			if isCoordinatorRemote {
 				limiter.AdoptState(*response.Limiter, len(r.Nodes))
 			}
+			j.state.remoteMaxMultiple, j.state.remoteLimitExpiry = response.MaxMultiple, time.Now().Add(remoteLimitLifetime)
 			if response.AdmittedBytes > 0 {
 				j.recordExpansion(response.AdmittedBytes)
 			}
@@ -153,7 +157,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	response := forwardResponse{
 		Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes, AdmittedBytes: j.admittedBytes,
 		IsTenantWaiting: j.state.isWaiting.Load(), Items: []byte(rejection.Items), UntimedHash: getUntimedHash(err),
-		RefusedBytes: j.refusedBytes,
+		RefusedBytes: j.refusedBytes, MaxMultiple: d.getReportedLimit(j.state),
 	}
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { response.Limiter = new(limiter.GetState()) })
 	if err != nil {

@@ -56,6 +56,8 @@ type forwardResponse struct {
 	UntimedHash uint64 `cbor:"12,keyasint,omitempty" since:"2"`
 	// RefusedBytes is pushJob.refusedBytes.
 	RefusedBytes int64 `cbor:"13,keyasint,omitempty" since:"2"`
+	// MaxMultiple is the distributor's admission.Backpressure.GetMaxMultiple. It requires backlogLimitFeature.
+	MaxMultiple float64 `cbor:"14,keyasint,omitempty" since:"3"`
 }
 
 func (r *forwardResponse) getResult() (push.Rejection, error) {

@@ -38,6 +38,9 @@ type tenantState struct {
 	lastUsed time.Time
 	// largeUntil is when the tenant becomes small.
 	largeUntil time.Time
+	// remoteMaxMultiple is the last forwardResponse.MaxMultiple. It applies until remoteLimitExpiry.
+	remoteMaxMultiple float64
+	remoteLimitExpiry time.Time
 	// isRenewing is set while a renewal is queued or outstanding.
 	isRenewing bool
 	// expansion is that of the last decoded push.

@@ -54,14 +54,16 @@ type capacity struct {
 	isWALNearlyFull bool
 	// unreservedBytes is the part of index.total that memory knows.
 	unreservedBytes int64
+	// receivedBytes holds the raw bytes of each large tenant since the last takeReceivedBytes.
+	receivedBytes map[string]int64
 }
 
 func newCapacity(queueBytes, indexBytes int64, manager *memory.Manager) *capacity {
 	return &capacity{
-		memory: manager,
-		queue:  quota{name: "WAL queue", code: status.Unavailable, limit: queueBytes, byTenant: map[string]int64{}},
-		index:  quota{name: "record index", code: status.InsufficientStorage, limit: indexBytes, byTenant: map[string]int64{}},
-		disk:   quota{name: "disk", code: status.InsufficientStorage, byTenant: map[string]int64{}},
+		memory: manager, receivedBytes: map[string]int64{},
+		queue: quota{name: "WAL queue", code: status.Unavailable, limit: queueBytes, byTenant: map[string]int64{}},
+		index: quota{name: "record index", code: status.InsufficientStorage, limit: indexBytes, byTenant: map[string]int64{}},
+		disk:  quota{name: "disk", code: status.InsufficientStorage, byTenant: map[string]int64{}},
 	}
 }
 
@@ -77,7 +79,17 @@ func (c *capacity) enqueue(header *replica.Header) error {
 		}
 	}
 	c.queue.add(header.Tenant, getQueueBytes(header))
+	if header.ID.IsLargeTenantObject() {
+		c.receivedBytes[header.Tenant] += int64(header.RawBytes)
+	}
 	return nil
+}
+
+func (c *capacity) takeReceivedBytes() (receivedBytes map[string]int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	receivedBytes, c.receivedBytes = c.receivedBytes, map[string]int64{}
+	return receivedBytes
 }
 
 // checkExcess refuses a record of a tenant above its baseline once the unflushed records fill three quarters of a quota.

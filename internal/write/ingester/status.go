@@ -6,6 +6,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
+	"ringlog/internal/write/admission"
 )
 
 // IsReady reports whether all replicas have caught up since the node started.
@@ -39,15 +40,20 @@ func (i *Ingester) GetNoticeIDs() map[model.PartitionID]model.IDSet {
 	return ids
 }
 
-// GetLargeBacklogs sums the results of replica.Replica.AddLargeBacklogs. It returns nil while an upload is failing.
-func (i *Ingester) GetLargeBacklogs() map[string]int64 {
-	backlogBytes, isValid := map[string]int64{}, true
+// SampleLargeBacklogs sums the results of replica.Replica.AddLargeBacklogs, and restarts the counts of received bytes. It returns nil
+// while an upload is failing.
+func (i *Ingester) SampleLargeBacklogs() map[string]admission.Backlog {
+	receivedBytes, backlogBytes, isValid := i.capacity.takeReceivedBytes(), map[string]int64{}, true
 	for _, p := range i.getPartitions() {
 		if p.withLock(func() { isValid = p.replica.AddLargeBacklogs(backlogBytes) }); !isValid {
 			return nil
 		}
 	}
-	return backlogBytes
+	backlogs := make(map[string]admission.Backlog, len(backlogBytes))
+	for tenant, size := range backlogBytes {
+		backlogs[tenant] = admission.Backlog{UnpublishedBytes: size, ReceivedBytes: receivedBytes[tenant]}
+	}
+	return backlogs
 }
 
 // ReportNotices calls replica.Replica.ReportNotices, if the node has a replica of partition id.
