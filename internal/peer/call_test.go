@@ -126,3 +126,22 @@ func TestSheddableCallFailsOverButIsNotHedged(t *testing.T) {
 		}
 	})
 }
+
+func TestCallIsOverdueHalfwayToItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 4 * time.Second
+		table, targets := newFakeTable(), []*fakeTarget{{delay: time.Hour}, {}}
+		for number := range 3 * maxSavedHedges {
+			time.Sleep(slowDuration)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			request := Request[*fakeTarget]{Targets: targets, Latency: new(Latency), MinHedgeDelay: testHedgeDelay}
+			_, err := Call(ctx, table, request, func(ctx context.Context, index int) (int, error) {
+				wait.Sleep(ctx, targets[index].delay)
+				return index, ctx.Err()
+			})
+			if cancel(); err != nil {
+				t.Fatalf("call %d: %v", number, err)
+			}
+		}
+	})
+}

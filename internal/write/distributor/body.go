@@ -28,8 +28,9 @@ const (
 	// overflowDelay is how long an upload waits for its class alone. That wait is usually short, and a slow client would keep an
 	// overflow for long.
 	overflowDelay = 10 * time.Millisecond
-	// bodyMemoryTimeout bounds one wait for memory.
-	bodyMemoryTimeout = 7 * time.Second
+	// bodyMemoryTimeout bounds one wait for memory, and smallBodyMemoryTimeout all those of a body of up to waitStepBytes.
+	bodyMemoryTimeout      = 7 * time.Second
+	smallBodyMemoryTimeout = 3 * time.Second
 )
 
 var errBodyTooLarge = status.Errorf(status.TooLarge, "the body exceeds the limit of %d bytes; send smaller batches", push.MaxBodyBytes)
@@ -68,6 +69,8 @@ func (d *Distributor) newPushBody(request Request) *pushBody {
 	}
 	return body
 }
+
+func (b *pushBody) isSmall() bool { return b.maxBytes <= waitStepBytes }
 
 func (b *pushBody) release() {
 	for _, segment := range b.segments {
@@ -150,7 +153,11 @@ func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
 // waitForMemory returns when the reservation has totalBytes, or when b has a new overflow.
 func (b *pushBody) waitForMemory(ctx context.Context, totalBytes int64) error {
 	defer func(start time.Time) { b.memoryWaitTime += time.Since(start) }(time.Now())
-	ctx, cancel := context.WithTimeout(ctx, bodyMemoryTimeout)
+	timeout := bodyMemoryTimeout
+	if b.isSmall() {
+		timeout = smallBodyMemoryTimeout - b.memoryWaitTime
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if b.receivedBytes == 0 {
 		return b.reservation.Grow(ctx, totalBytes, 0)

@@ -28,8 +28,14 @@ import (
 	"ringlog/internal/write/admission"
 )
 
-// pushTimeout bounds a push, not counting the time that the client takes to send it. Agents give up after 10 s.
-const pushTimeout = 7500 * time.Millisecond
+const (
+	// pushTimeout bounds a push, not counting the time that the client takes to send it. A client whose own timeout comes first gets no
+	// Retry-After, and may resend while its push still runs.
+	pushTimeout = 4 * time.Second
+	// A push that decodes to many megabytes gets timeoutPerByte, up to maxPushTimeout. Agents give up after 10 s.
+	timeoutPerByte = 500 * time.Nanosecond
+	maxPushTimeout = 7500 * time.Millisecond
+)
 
 // Appender writes a record to a quorum of a partition. It is implemented by *quorum.Client.
 type Appender interface {
@@ -192,9 +198,14 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 		return push.Rejection{}, err
 	}
 	j.bodyBytes = int64(len(j.request.Body))
-	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
+	// Arrival excludes the upload, so that every entry is acknowledged within maxPushTimeout of it. Live tail needs that.
 	j.request.Arrival, j.request.Nonce = push.NextArrival(d.config.Clock.Now()), j.request.GenerateNonce()
-	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
+	decodedBytes, _ := push.EstimateSize(&j.request) // process reports the error.
+	timeout := min(max(pushTimeout, time.Duration(decodedBytes)*timeoutPerByte), maxPushTimeout)
+	if body.isSmall() {
+		timeout -= min(body.memoryWaitTime, smallBodyMemoryTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// This follows the arrival, by which a deletion of the tenant separates the entries of two owners.
 	if j.settingsVersion, err = d.reauthorize(ctx); err != nil {
@@ -202,8 +213,8 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	}
 	// The limits follow the arrival too: the deletion of an expiry hides only the entries that have arrived before it.
 	j.limits = d.config.GetLimits(request.Tenant)
-	if body.memoryWaitTime > 0 {
-		return d.routeWithQuorumTimeout(ctx, j, burst, pushTimeout-body.memoryWaitTime)
+	if body.memoryWaitTime > 0 && !body.isSmall() {
+		return d.routeWithQuorumTimeout(ctx, j, burst, maxPushTimeout-body.memoryWaitTime)
 	}
 	return d.routeWithFirstArrival(ctx, j, burst)
 }
@@ -221,7 +232,7 @@ func (d *Distributor) reauthorize(ctx context.Context) (settingsVersion uint64, 
 }
 
 // routeWithQuorumTimeout is routeWithFirstArrival, but gives up after timeout if no partition of the tenant's shard is then reachable.
-// Otherwise the push keeps the deadline of ctx: under overload, a shorter one would abort pushes that are about to succeed.
+// Otherwise the push keeps the deadline of ctx: under overload, a shorter one would abort large pushes that are about to succeed.
 func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, burst admission.Burst, timeout time.Duration) (push.Rejection, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
