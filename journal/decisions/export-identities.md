@@ -14,3 +14,13 @@ beside another import, it repeated lines, or lost one that differed only in its 
 
 **Cost.** A filtered import before the whole one now leaves its lines first within their timestamp. The verification reports that; the import used to stop before it, if it could read.
 Version 2 files, which Loki still gives, keep their derived identities without the query, so they can repeat lines that an agent has pushed with a key or a shared timestamp.
+
+Both commands are slower. For 300,000 lines with one metadata pair, against one cluster of three nodes, in three alternating runs of the commands of 7bdf6f3e and 889c0eb1:
+
+| | Version 2 | Version 3 |
+| --- | --- | --- |
+| Export | 1.9, 2.6, 2.2 s | 2.7, 4.5, 2.6 s |
+| Import with verification | 2.4, 2.4, 2.3 s | 3.8, 3.4, 2.9 s |
+| File | 59.8 MB | 69.4 MB |
+
+The export parses and rewrites the fields of each row, and the server sends each metadata pair twice. Neither was optimized.

@@ -32,3 +32,5 @@ the order of the request, and the manual now says so. It needs a batch above rsy
 `TestDocumentThatBeginsLikeAnActionGivesNoID` is expected to fail.
 
 **Tests.** `TestEqualRequestsOfRsyslogAreNewEventsOnlyAfterTheirAcknowledgement`, `TestEqualMessagesInDifferentRequestsOfRsyslogAreBothStored`, and `TestRsyslogDeliversABurstOfEqualMessages` with the real program.
+
+**Later replaced** by [keeping both requests](../../decisions/elasticsearch-document-identity.md), which deleted both fixes and their tests.

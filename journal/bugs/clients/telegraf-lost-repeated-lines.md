@@ -1,4 +1,4 @@
-# Telegraf loses repeated lines with a coarse clock (open)
+# Telegraf lost repeated lines with a coarse clock
 
 **Found by** an independent tester (a model), on clients. With the documented `metric_batch_size = 30` and `precision = "1ms"`, 5,220 to 5,340 of 6,000 equal lines were stored.
 With Telegraf's default clock, all were.
@@ -12,4 +12,4 @@ A file that Telegraf read again was stored twice too, and several URLs or the he
 **Why it stays.** Through such a proxy, an equal next batch and the resend after a lost response are the same bytes on the same connection. A narrower fix, only for coarse timestamps,
 would choose the repetition instead of the loss for those. It was not built.
 
-**Test.** `TestEqualBatchesOfTelegrafWithCoarseTimestampsAreBothStored` is expected to fail.
+**Later fixed** by [keeping both requests](../../decisions/elasticsearch-document-identity.md).
