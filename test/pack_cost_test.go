@@ -53,7 +53,16 @@ func (c *requestCounts) takeCounts() (counts map[string]int) {
 }
 
 func startCountingBucket(t *testing.T) (*localcluster.ExternalBucket, *requestCounts) {
-	credentialsFile, requests := filepath.Join(t.TempDir(), "credentials"), &requestCounts{counts: map[string]int{}}
+	requests := &requestCounts{counts: map[string]int{}}
+	return startInterceptedBucket(t, func(_ http.ResponseWriter, request *http.Request) bool {
+		requests.addRequest(request)
+		return false
+	}), requests
+}
+
+// startInterceptedBucket starts an object store that gets only the requests which intercept has not answered.
+func startInterceptedBucket(t *testing.T, intercept func(http.ResponseWriter, *http.Request) (isAnswered bool)) *localcluster.ExternalBucket {
+	credentialsFile := filepath.Join(t.TempDir(), "credentials")
 	keyPair, err := objstore.LoadOrCreateKeyPair(credentialsFile)
 	requireNoError(t, err)
 	store, err := objstore.Open(objstore.Config{
@@ -61,11 +70,12 @@ func startCountingBucket(t *testing.T) (*localcluster.ExternalBucket, *requestCo
 	})
 	requireNoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		requests.addRequest(request)
-		store.ServeHTTP(writer, request)
+		if !intercept(writer, request) {
+			store.ServeHTTP(writer, request)
+		}
 	}))
 	t.Cleanup(server.Close)
-	return &localcluster.ExternalBucket{URL: bucket.FormatURL(objstore.DefaultBucketName, server.URL), CredentialsFile: credentialsFile}, requests
+	return &localcluster.ExternalBucket{URL: bucket.FormatURL(objstore.DefaultBucketName, server.URL), CredentialsFile: credentialsFile}
 }
 
 // Six nodes get one day of every 300th tenant of the workload small, with all rates and timers scaled to -day-length. Commands then

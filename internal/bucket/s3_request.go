@@ -64,16 +64,23 @@ type attemptFunc func(context.Context) (int, error)
 
 // runRequest calls attempt until it succeeds or fails permanently, at most maxAttempts times. It repeats a conditional
 // PUT only if the store has refused it: after a lost reply, the caller has to read the object anyway.
+//
+// A throttled read with a deadline is repeated until then. Its backoff lowers the request rate, and a query that the store's rate
+// can finish in time must not fail because one of its many reads was refused too often.
 func (b *s3Bucket) runRequest(ctx context.Context, operation Operation, key string, size int, attempt attemptFunc) error {
 	if operation.isRead() && !hasLongTimeouts(ctx) {
 		var cancel func()
 		ctx, cancel = b.endpoint.withSilenceTimeout(ctx)
 		defer cancel()
 	}
+	_, hasDeadline := ctx.Deadline()
 	backoff := wait.Backoff{Min: minBackoff, Max: maxBackoff}
 	for attemptCount := 1; ; attemptCount++ {
 		err := b.runAttempt(ctx, operation, size, attempt)
 		isRepeatable := isTransient(err) && (operation != OperationPutIf || isTransientRefusal(err))
+		if hasDeadline && operation.isRead() && errors.Is(err, ErrThrottled) {
+			attemptCount--
+		}
 		if !isRepeatable || attemptCount == maxAttempts {
 			return operation.AnnotateError(key, err)
 		}

@@ -74,7 +74,9 @@ func GetProgramPath(t *testing.T, name string) string {
 func Start(t *testing.T, config localcluster.Config) *localcluster.Cluster {
 	t.Helper()
 	config.Executable, config.DataDirectory = GetProgramPath(t, "ringlog"), t.TempDir()
-	config.ExternalBucket = createExternalBucket(t)
+	if config.ExternalBucket == nil {
+		config.ExternalBucket = createExternalBucket(t)
+	}
 	var err error
 	config.BasePort, err = FindFreeBasePort(config.NodeCount)
 	require.NoError(t, err)

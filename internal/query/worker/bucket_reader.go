@@ -18,7 +18,9 @@ import (
 const (
 	// maxShardRequests lets a cold query read some hundred objects in a few round trips. Further reads queue by tenant here,
 	// instead of in the store.
-	maxShardRequests     = 64
+	maxShardRequests = 64
+	// spareShardRequests are further requests that no single tenant gets, since its reads may all wait for a throttled prefix.
+	spareShardRequests   = 32
 	defaultMinHedgeDelay = 50 * time.Millisecond
 	// minBytesPerSecond is the transfer rate that does not make a read late.
 	minBytesPerSecond = 20 << 20
@@ -40,7 +42,7 @@ func newBucketReader(config Config) *bucketReader {
 	r := &bucketReader{store: store, shards: peer.NewTable(func(int) peer.Condition { return peer.Healthy })}
 	r.minHedgeDelay = cmp.Or(config.MinReadHedgeDelay, defaultMinHedgeDelay)
 	for range store.GetShardCount() {
-		r.requests = append(r.requests, fairqueue.New(fairqueue.Config{Capacity: maxShardRequests}))
+		r.requests = append(r.requests, fairqueue.New(fairqueue.Config{Capacity: maxShardRequests + spareShardRequests, TenantCapacity: maxShardRequests}))
 	}
 	return r
 }

@@ -36,7 +36,7 @@ func TestReadsOfATenantDoNotFillTheBucketQueue(t *testing.T) {
 		synctest.Wait()
 		start, runningCount := time.Now(), requestCount.Load()
 		readByte("other")
-		if runningCount != maxShardRequests || time.Since(start) > 2*latency {
+		if runningCount != maxShardRequests || time.Since(start) > latency {
 			t.Errorf("%d requests ran at once, and another tenant's read took %s", runningCount, time.Since(start))
 		}
 	})

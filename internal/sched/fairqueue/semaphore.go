@@ -14,6 +14,8 @@ import (
 type Config struct {
 	// Capacity is the total weight that may be held at once.
 	Capacity int64
+	// TenantCapacity, if positive, is the part of it that one tenant may hold. It requires requests of weight 1 and of one tier.
+	TenantCapacity int64
 }
 
 // Request describes one acquisition.
@@ -31,10 +33,10 @@ type Request struct {
 
 // Semaphore is a tenant-fair weighted semaphore. It is safe for concurrent use.
 type Semaphore struct {
-	mutex                sync.Mutex
-	capacity, heldWeight int64
-	queue                Queue
-	sequence             uint64
+	mutex                                sync.Mutex
+	capacity, tenantCapacity, heldWeight int64
+	queue                                Queue
+	sequence                             uint64
 }
 
 // Permit is held weight. It belongs to one goroutine at a time. The zero value holds nothing.
@@ -44,7 +46,9 @@ type Permit struct {
 }
 
 // New returns a semaphore of which no weight is held.
-func New(config Config) *Semaphore { return &Semaphore{capacity: max(config.Capacity, 1)} }
+func New(config Config) *Semaphore {
+	return &Semaphore{capacity: max(config.Capacity, 1), tenantCapacity: config.TenantCapacity}
+}
 
 // Acquire waits for request.Weight, and fails only with the cause of ctx. The caller must hold no other permit of s.
 func (s *Semaphore) Acquire(ctx context.Context, request Request) (Permit, error) {
@@ -87,6 +91,9 @@ func (p *Permit) Release() {
 // grantWaiters requires s.mutex.
 func (s *Semaphore) grantWaiters() {
 	for next := s.queue.GetNext(); next != nil && s.heldWeight+next.Weight <= s.capacity; next = s.queue.GetNext() {
+		if s.tenantCapacity > 0 && next.GetTotalWeight() > s.tenantCapacity {
+			return // No other waiting tenant holds less.
+		}
 		s.heldWeight += next.Weight
 		s.queue.Grant(next)
 	}
