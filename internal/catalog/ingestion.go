@@ -57,7 +57,7 @@ func (o *Object) getCountedBytes() int64 {
 
 // ListPublishedObjects returns the objects whose entries c adds to the IngestionCounter if it removes none.
 func (c *Change) ListPublishedObjects() []Object {
-	return append(OmitSpareObjects(c.Add), clearSpareFlags(c.ClearSpare)...)
+	return append(OmitSpareObjects(c.Add), clearSpareFlags(c.dependents)...)
 }
 
 // SumRawBytes returns the size of the entries of those objects that are not spare.
@@ -73,7 +73,7 @@ func (c *Change) measureIngestedBytes(ctx context.Context, current *Manifest) (r
 	if len(c.Remove) == 0 || c.MeasureCredit == nil && (c.DuplicateCount > 0 || hasSpareObject(c.Add)) {
 		rawBytes = SumRawBytes(c.Add) - SumRawBytes(c.Remove)
 	}
-	rawBytes += SumRawBytes(clearSpareFlags(c.ClearSpare))
+	rawBytes += SumRawBytes(clearSpareFlags(c.dependents))
 	if c.MeasureCredit == nil {
 		return rawBytes, false, nil
 	}

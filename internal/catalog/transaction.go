@@ -124,9 +124,6 @@ type Change struct {
 	Add []Object
 	// Remove holds objects of the manifest whose unexpired entries are all in Add.
 	Remove []Object
-	// ClearSpare holds spare objects of the manifest that become ordinary unchecked ones. For the usage, that publishes their entries.
-	// The commit sets it if IsDataLoss is set.
-	ClearSpare []Object
 	// DuplicateCount is the number of entries of Remove that Add omits because another copy remains.
 	DuplicateCount int64
 	// MeasureCredit is called in each attempt. It may be nil if the change replaces objects and omits only duplicates.
@@ -148,6 +145,8 @@ type Change struct {
 	// CheckPrecondition, if not nil, is called after each read of the root that the commit may replace. Its error ends
 	// the commit. A process that invalidates the precondition calls FenceCommits afterwards.
 	CheckPrecondition func(context.Context) error
+	// dependents holds the spare objects that become ordinary ones because of IsDataLoss. For the usage, that publishes their entries.
+	dependents []Object
 	// isContended keeps the added objects in the root, and leaves their pages to the next commit.
 	isContended bool
 }
@@ -268,11 +267,11 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	}
 	var err error
 	if change.IsDataLoss {
-		if change.ClearSpare, err = m.listDependentObjects(ctx, change.Remove); err != nil {
+		if change.dependents, err = m.listDependentObjects(ctx, change.Remove); err != nil {
 			return nil, nil, err
 		}
 	}
-	added, removed := slices.Concat(change.Add, clearSpareFlags(change.ClearSpare)), slices.Concat(change.Remove, change.ClearSpare)
+	added, removed := slices.Concat(change.Add, clearSpareFlags(change.dependents)), slices.Concat(change.Remove, change.dependents)
 	slices.SortFunc(added, compareObjects)
 	slices.SortFunc(removed, compareObjects)
 	editor := treeEditor{base: m, isContended: change.isContended}

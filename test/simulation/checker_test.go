@@ -242,7 +242,12 @@ func (w *world) markCommittedEntries(tenant string) {
 }
 
 // openManifest checks that every object of the tenant's manifest exists (I7), I13 and I14. It returns their sections.
-func (w *world) openManifest(tenant string) (sources []block.Source) {
+func (w *world) openManifest(tenant string) []block.Source {
+	return w.openObjects(tenant, func(objects []catalog.Object) []catalog.Object { return objects })
+}
+
+// openObjects is openManifest for the objects that selectObjects returns.
+func (w *world) openObjects(tenant string, selectObjects func([]catalog.Object) []catalog.Object) (sources []block.Source) {
 	if w.damagedDocuments[catalog.ManifestKey(tenant)] {
 		return nil
 	}
@@ -251,6 +256,7 @@ func (w *world) openManifest(tenant string) (sources []block.Source) {
 	manifest, err := w.checkerCatalog.ReadManifest(ctx, tenant)
 	if err == nil {
 		objects, err = manifest.ListObjects(ctx, model.AllTime)
+		objects = selectObjects(objects)
 	}
 	for index := 0; index < len(objects) && err == nil; index++ {
 		var source block.Source
@@ -324,10 +330,12 @@ func (w *world) checkDisjointness(tenant string, objects []catalog.Object) {
 	}
 }
 
-// checkPublished checks that the manifests hold every acknowledged entry. It returns the number of their extra copies.
+// checkPublished checks that the manifests hold every acknowledged entry. It returns the number of their extra copies outside
+// spare objects.
 func (w *world) checkPublished() (copyCount int64) {
 	for _, tenant := range tenants {
-		copyCount += w.checkResult("the manifest", tenant, model.AllTime, w.getAcknowledged(tenant, model.AllTime), w.openManifest(tenant))
+		w.checkResult("the manifest", tenant, model.AllTime, w.getAcknowledged(tenant, model.AllTime), w.openManifest(tenant))
+		copyCount += w.checkResult("the manifest", tenant, model.AllTime, nil, w.openObjects(tenant, catalog.OmitSpareObjects))
 	}
 	return copyCount
 }

@@ -102,8 +102,6 @@ type tenantCompaction struct {
 	// hasEarlierCopies is set if the pass has listed or committed an object with that field. writtenCopies holds the latter.
 	hasEarlierCopies bool
 	writtenCopies    map[catalog.ObjectID]bool
-	// hasClearedSpare holds the days in which a forced pass has done so. Once suffices, and resends may keep arriving.
-	hasClearedSpare map[int64]bool
 	// splitDay, unless it is nil, is a day whose unfinished runs need the final merge in any mode.
 	splitDay *int64
 }
@@ -118,7 +116,7 @@ func (c *Compactor) CompactTenantAsOf(ctx context.Context, tenant string, mode M
 ) error {
 	pass := tenantCompaction{
 		Compactor: c, tenant: tenant, retained: model.AllTime, deletionDelay: deletionDelay, isForced: mode == Forced,
-		writtenCopies: map[catalog.ObjectID]bool{}, hasClearedSpare: map[int64]bool{}, requestTime: requestTime,
+		writtenCopies: map[catalog.ObjectID]bool{}, requestTime: requestTime,
 	}
 	if err := c.RunExclusively(ctx, tenant, mode, pass.run); err != nil {
 		return fmt.Errorf("compact tenant %q: %w", tenant, err)
@@ -216,7 +214,7 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		summaries[day][object.SortedRun] = object
 	}
 	for _, day := range slices.Sorted(maps.Keys(summaries)) {
-		runs, spare := p.separateSpareRuns(merge.GroupSortedRuns(slices.Collect(maps.Values(summaries[day]))), day)
+		runs, spare := p.separateSpareRuns(merge.GroupSortedRuns(slices.Collect(maps.Values(summaries[day]))))
 		needsCopy := len(spare) > 0 || slices.ContainsFunc(runs, p.needsSplit) || slices.ContainsFunc(runs, p.isJoinDue)
 		if selected, _ := p.selectRuns(runs, day); needsCopy || len(selected) > 0 {
 			days = append(days, day)
@@ -262,7 +260,7 @@ func (p *tenantCompaction) repeatStep(ctx context.Context,
 	return nil
 }
 
-// mergeDay runs a step for spare runs, a split, some joins, or some merges, each of which replaces some sorted runs of a day with one.
+// mergeDay runs a merge of spare runs, a split, some joins, or some merges, each of which replaces some sorted runs of a day with one.
 func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Transaction, day int64,
 ) (hasMore bool, err error) {
 	var objects []catalog.Object
@@ -279,9 +277,9 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 			break
 		}
 	}
-	runs, spare := p.separateSpareRuns(merge.GroupSortedRuns(objects), day)
+	runs, spare := p.separateSpareRuns(merge.GroupSortedRuns(objects))
 	if len(spare) > 0 {
-		return true, p.compactSpareRuns(ctx, transaction, spare, day)
+		return true, p.mergeSpareRuns(ctx, transaction, spare)
 	}
 	if hasCopied, err := p.copyRuns(ctx, transaction, runs); hasCopied {
 		return true, err

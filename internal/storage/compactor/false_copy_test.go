@@ -54,8 +54,9 @@ func TestT10CompactionKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testin
 					Entries: []model.Entry{{Timestamp: time.Now().UnixNano(), Line: bytes.Repeat([]byte("x"), merge.FinishedRunBytes)}},
 				}})})
 				first := f.listObjects(largeTenant)[0]
+				f.sequence = 0
 				f.publishRecords(resent)
-				// Only a compaction drops copies. It fails at a damaged object.
+				// A compaction drops the unchecked copies, or fails at a damaged object.
 				expectedCount := int64(0)
 				if damageObject != nil {
 					damageObject(f, first)

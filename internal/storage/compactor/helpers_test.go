@@ -224,14 +224,15 @@ func (f *fixture) verifyBucket() verify.Report {
 	return report
 }
 
-// requireFinalForm checks that each entry is stored once, each day is one dense sorted run, and nothing else is stored.
+// requireFinalForm checks that each entry is stored once, each day is one dense sorted run, and nothing else is stored but spare objects.
 func (f *fixture) requireFinalForm() {
 	f.t.Helper()
 	f.requireEntries(1)
-	var entryCount int64
+	var entryCount, spareCount int64
 	for tenant := range f.entries {
 		runsByDay := map[int64]uint64{}
-		for _, object := range f.listObjects(tenant) {
+		spareCount += f.countSpareEntries(tenant)
+		for _, object := range catalog.OmitSpareObjects(f.listObjects(tenant)) {
 			day := merge.GetDay(object.Section.TimeRange.Min)
 			if run, isKnown := runsByDay[day]; isKnown && run != object.SortedRun {
 				f.t.Fatalf("day %d of tenant %s has several sorted runs", day, tenant)
@@ -244,7 +245,7 @@ func (f *fixture) requireFinalForm() {
 		}
 	}
 	if report := f.verifyBucket(); report.ProblemCount+report.UnreferencedCount+report.Level0ObjectCount != 0 ||
-		report.StoredEntries != entryCount || report.DistinctEntries != entryCount {
+		report.StoredEntries != entryCount+spareCount || report.DistinctEntries != entryCount {
 		f.t.Fatalf("report is %+v, expected %d entries and only live tenant objects", report, entryCount)
 	}
 }

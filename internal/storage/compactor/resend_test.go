@@ -69,8 +69,7 @@ func TestOneCompactionMergesALateResendAndKeepsItsArrival(t *testing.T) {
 	for _, test := range []struct{ isJoined, isForced bool }{{false, false}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				// A background pass keeps the resend in a spare object if it may.
-				f.isUpgradePending = !test.isForced
+				f.isUpgradePending = true // Otherwise the resend stays in a spare object.
 				records := f.newImport()
 				f.importRecords(records, time.Minute)
 				if test.isJoined {
@@ -97,7 +96,8 @@ func TestCompactionDropsALateResendOfEntriesThatWerePublishedOnTime(t *testing.T
 		f.importRecords(records, 0)
 		time.Sleep(4 * time.Hour)
 		requireNoError(t, f.flusher.Maintain(t.Context()))
-		f.importRecords(records, 0)
+		f.sequence = 0
+		f.publishRecords(newAttempt(records[0], time.Now()))
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		if objects := f.listObjects(largeTenant); len(objects) != 1 || !objects[0].IsJoined {
 			t.Errorf("the tenant has %d objects, expected only the joined one", len(objects))

@@ -215,9 +215,7 @@ func TestI14RemovalsSelectSpareEntriesAndUsageOmitsThem(t *testing.T) {
 					require.Equal(t, f.sentBytes, f.measureUsage().TotalBytes)
 					remove(f)
 					expectedCount := map[bool]int64{false: 50}[name == "tenant delete"]
-					if name != "expiry" { // That also runs a forced compaction.
-						require.Equal(t, expectedCount, f.countSpareEntries(billedTenant))
-					}
+					require.Equal(t, expectedCount, f.countSpareEntries(billedTenant))
 					report := f.verifyBucket()
 					require.Equal(t, [2]int64{0, expectedCount}, [2]int64{report.ProblemCount, report.DistinctEntries})
 					if isSpareNewer {
@@ -230,8 +228,8 @@ func TestI14RemovalsSelectSpareEntriesAndUsageOmitsThem(t *testing.T) {
 	}
 }
 
-// The holder of the old lines expires whole. The spare object stays for its newer lines, until a forced compaction publishes it.
-func TestI14SpareEntriesThatOutlastTheirExpiredHolderCountOnce(t *testing.T) {
+// The holder of the old lines expires whole. The spare object stays for its newer lines, until the loss of their holder publishes it.
+func TestI14SpareEntriesThatOutlastTheirExpiredHolderCountAtMostOnce(t *testing.T) {
 	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
 		old, kept := f.newLines("old", 10, 2*time.Hour), f.newLines("kept", 10, 2*time.Hour-10*time.Second)
 		f.publishInRounds(old, kept)
@@ -241,7 +239,11 @@ func TestI14SpareEntriesThatOutlastTheirExpiredHolderCountOnce(t *testing.T) {
 		report := f.verifyBucket()
 		require.Equal(t, [3]int64{0, 150, 50}, [3]int64{report.ProblemCount, report.StoredEntries, report.DistinctEntries})
 		f.retention = 0
-		f.requireExactUsage()
+		f.abandonObject(catalog.OmitSpareObjects(f.listObjects(billedTenant))[0])
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		if usage := f.measureUsage(); usage.TotalBytes > f.sentBytes || usage.OmissionCount == 0 {
+			t.Errorf("the usage is %+v, expected at most %d bytes and an omission", usage, f.sentBytes)
+		}
 	})
 }
 

@@ -173,7 +173,7 @@ func (c DistinctCounter) countObjectBytes(ctx context.Context, objects, counted 
 	return rawBytes, nil
 }
 
-// NewPublicationCredit returns the catalog.Change.MeasureCredit of one commit that only adds objects or clears IsSpare.
+// NewPublicationCredit returns the catalog.Change.MeasureCredit of one commit that only adds objects.
 func (m *Merger) NewPublicationCredit() catalog.CreditFunc {
 	return (&publicationCredit{Merger: m}).measureCredit
 }
