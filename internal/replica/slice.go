@@ -16,8 +16,8 @@ import (
 //
 // A line costs a third more if it passes through level 0, so an overload or an outage must not send it there. After a failed or an
 // overdue slice, the records stay in the WAL, the peers take over that tenant, and the replica probes with small slices. A tenant uses
-// level 0 only if waiting cannot help: for a stop, a nearly full disk, a replica without peers, ErrNeedsLevel0, or the failure of a
-// slice for which a request or a ring change waits.
+// level 0 only if waiting cannot help: for a stop, a nearly full disk, a replica without peers, ErrNeedsLevel0, or a request or a
+// ring change that waits for a tenant whose slices fail. Those concern all tenants, so one tenant's manifest must not delay them.
 
 const (
 	// maxSliceBytes is the Record.EstimateDecodedBytes of a full slice, which has about 32 MiB of lines. Larger slices compress 10% better,
@@ -25,6 +25,9 @@ const (
 	maxSliceBytes = 36 << 20
 	// maxSliceAge is the age of a record at which its slice is cut, however small that is.
 	maxSliceAge = 10 * time.Second
+	// sliceTimeout is how long peers leave records to a slice, from its start or from the success of an earlier one. A slow node must not
+	// make its peers repeat the slices that it has queued.
+	sliceTimeout = 30 * time.Second
 	// maxRunningSlices bounds the slices of one tenant. Each spends about half of its time waiting for the bucket and the commit.
 	maxRunningSlices = 8
 )
@@ -77,13 +80,20 @@ func (r *Replica) advanceSlices(now time.Time) {
 	candidates.available = candidates.available.Subtract(r.offeredIDs)
 	isConnected := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) })
 	for _, tenant := range slices.Sorted(maps.Keys(r.largeRecordCounts)) {
-		if !isConnected || r.isStopping() {
+		if !isConnected || r.isStopping() || r.isFailingUrgently(now, tenant, &candidates) {
 			r.startFallback(tenant, now.Add(fallbackTime))
 		}
 		if !r.hasFallback(tenant, now) {
 			r.startDueSlices(now, tenant, &candidates)
 		}
 	}
+}
+
+// isFailingUrgently reports whether the slices of tenant fail, and a request or a ring change waits for one of its records.
+func (r *Replica) isFailingUrgently(now time.Time, tenant string, candidates *flushCandidates) bool {
+	slicer := r.slicers[tenant]
+	return slicer != nil && slicer.summarize(now).IsFailing && (len(candidates.requested) > 0 || r.hasFencedData()) &&
+		slices.ContainsFunc(r.tenantRecords[tenant], func(record *Record) bool { return record.isLarge && r.isUrgent(record, candidates) })
 }
 
 func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flushCandidates) {
@@ -104,11 +114,11 @@ func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flush
 			maxBytes = min(maxBytes, probeBytes)
 		}
 		records := r.iterateTenantRecords(tenant, owned.Subtract(slicer.running))
-		batch, isUrgent := r.collectSlice(now, records, maxBytes, precedingPeers, candidates)
+		batch := r.collectSlice(now, records, maxBytes, precedingPeers, candidates)
 		if batch == nil {
 			return
 		}
-		r.startSlice(now, slicer, batch, isUrgent)
+		r.startSlice(now, slicer, batch)
 	}
 }
 
@@ -130,7 +140,7 @@ func (r *Replica) iterateTenantRecords(tenant string, ids model.IDSet) iter.Seq[
 // collectSlice returns the first of records if they reach maxBytes or one of them is due, or else nil. A record waits for its
 // timestamps as in collectDueRecords, and for Policy.OfferAge.
 func (r *Replica) collectSlice(now time.Time, records iter.Seq[*Record], maxBytes int64, precedingPeers []*peer, candidates *flushCandidates,
-) (batch []*Record, hasUrgentRecord bool) {
+) (batch []*Record) {
 	timeOfDay, clockErr := r.environment.GetTimeOfDay()
 	var waiting waitingRecordCounts
 	isDue := false
@@ -145,19 +155,19 @@ func (r *Replica) collectSlice(now time.Time, records iter.Seq[*Record], maxByte
 			}
 			lead = 0
 		}
-		batch, hasUrgentRecord = append(batch, record), hasUrgentRecord || isUrgent
+		batch = append(batch, record)
 		if maxBytes -= record.EstimateDecodedBytes(); maxBytes <= 0 {
-			return batch, hasUrgentRecord
+			return batch
 		}
 		isDue = isDue || isUrgent || age >= min(r.config.Policy.FlushAge, maxSliceAge)+lead
 	}
 	if !isDue {
-		return nil, false
+		return nil
 	}
-	return batch, hasUrgentRecord
+	return batch
 }
 
-func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record, isUrgent bool) {
+func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record) {
 	var ids model.IDSet
 	for _, record := range batch {
 		ids.Add(record.ID)
@@ -165,7 +175,7 @@ func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record, isUrge
 	if r.slicers == nil {
 		r.slicers = map[string]*job{}
 	}
-	tenant, started := batch[0].Tenant, slicer.start(ids, now.Add(flushTimeout))
+	tenant, started := batch[0].Tenant, slicer.start(ids, now.Add(sliceTimeout))
 	r.slicers[tenant], r.isSummaryDue = slicer, true
 	r.environment.PublishSlice(batch, func(err error) {
 		now := r.environment.Now()
@@ -173,7 +183,10 @@ func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record, isUrge
 		isFailure := err != nil && r.state.selectUnpublished(ids.Intersect(r.recordIDs)).Len() == len(batch)
 		if err == nil {
 			r.markRecordsPublished(batch, ids)
-		} else if isFailure && (isUrgent || errors.Is(err, ErrNeedsLevel0)) {
+			for _, later := range slicer.attempts[slices.Index(slicer.attempts, started):] {
+				later.deadline = now.Add(sliceTimeout)
+			}
+		} else if isFailure && errors.Is(err, ErrNeedsLevel0) {
 			r.startFallback(tenant, now.Add(failureFallbackTime))
 		}
 		slicer.finish(started, now, !isFailure)

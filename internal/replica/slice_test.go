@@ -53,6 +53,19 @@ func TestFullSlicesStartAtOnceUpToTheirLimit(t *testing.T) {
 	requireEqualSlices(t, "the record counts", []int{p.slices[0].recordCount, p.slices[maxRunningSlices].recordCount}, 2, 2)
 }
 
+func TestPeersRepeatNoQueuedSliceOfASlowReplica(t *testing.T) {
+	p := newSlicingPartition(t)
+	p.nodes[0].config.Policy.FlushBytes = 1
+	for range maxRunningSlices - 1 {
+		p.appendRecord(allRanks...)
+	}
+	for index := range maxRunningSlices {
+		p.runFor(sliceTimeout * 2 / 3)
+		p.slices[index].done(nil)
+	}
+	p.requireSlices(make([]int, maxRunningSlices)...)
+}
+
 func TestRequestedRecordIsSlicedAtOnce(t *testing.T) {
 	p := newSlicingPartition(t)
 	isDone := false
@@ -68,7 +81,7 @@ func TestNextReplicaTakesOverASliceWithoutLevel0(t *testing.T) {
 	for name, causeTakeover := range map[string]func(p *testPartition){
 		"dead replica":  func(p *testPartition) { p.nodes[0].isStopped = true; p.runFor(2 * peerTimeout) },
 		"failed slice":  func(p *testPartition) { p.slices[0].done(errInjected); p.runFor(maxJobBackoff) },
-		"overdue slice": func(p *testPartition) { p.runFor(flushTimeout + 2*heartbeatInterval) },
+		"overdue slice": func(p *testPartition) { p.runFor(sliceTimeout + 2*heartbeatInterval) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newSlicingPartition(t)
@@ -106,6 +119,10 @@ func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
 		"permanent failure": func(p *testPartition) { p.slices[0].done(fmt.Errorf("%w: injected", ErrNeedsLevel0)) },
 		"full disk":         func(p *testPartition) { p.nodes[2].FallBackToLevel0() },
 		"stop":              func(p *testPartition) { p.nodes[0].Stop() },
+		"request for an overdue slice": func(p *testPartition) {
+			p.nodes[2].RequestFlush(func() {})
+			p.runFor(sliceTimeout)
+		},
 		"failure of a requested slice": func(p *testPartition) {
 			p.appendRecord(allRanks...)
 			p.nodes[2].RequestFlush(func() {})
