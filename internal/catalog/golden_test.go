@@ -47,7 +47,7 @@ func TestPageFormats(t *testing.T) {
 			return encodePage(value, rollupFormat.Wrap(value.Objects[0].Rollup), new(pageReference))
 		},
 		func(data []byte) (*page, error) { return decodePage("v3.page", data) })
-	content.Objects[0].IsSpare = true
+	content.Objects[0].IsSpare, content.Objects[0].HasOnlyLaterCopies = true, true
 	goldentest.RequireCodec(t, "v4.page", &content,
 		func(value *page) ([]byte, error) { return encodePage(value, nil, new(pageReference)) },
 		func(data []byte) (*page, error) { return decodePage("v4.page", data) })

@@ -55,6 +55,8 @@ type Object struct {
 	RollupDetails []byte `cbor:"20,keyasint,omitempty"`
 	// IsSpare is set if each entry is also in an object without IsSpare (I14). It excludes IsChecked and IsJoined. See spare.go.
 	IsSpare bool `cbor:"21,keyasint,omitempty" since:"3"`
+	// HasOnlyLaterCopies is set in a spare object if none of its entries precedes its holder's copy in entry order. Only tails read it.
+	HasOnlyLaterCopies bool `cbor:"22,keyasint,omitempty" since:"3"`
 }
 
 // GetTimeRange returns the smallest range that contains the timestamps of objects.

@@ -11,8 +11,9 @@ import (
 // in the bucket, which costs more than storing them. A publication therefore writes them to a spare object instead.
 //
 // Each entry of a spare object is also in an object of the same root that is not spare, its holder, unless a deletion or a retention
-// has removed that copy (I14). Counts and the usage skip spare objects. Log queries read them, since a spare copy can be the earliest
-// one, or the one that a tail needs. Otherwise a spare object is an unchecked one, so clearing IsSpare changes no result.
+// has removed that copy (I14). Counts and the usage skip spare objects. A tail reads them for their arrivals. So do the other queries
+// unless HasOnlyLaterCopies is set, since the earliest copy decides the order of equal timestamps. In all else a spare object is an
+// unchecked one, so clearing IsSpare changes no result.
 //
 // Merges keep each entry of a holder or rely on a checked object, never on a spare one. So only a data loss can take a holder away:
 //
@@ -55,7 +56,7 @@ func clearSpareFlags(objects []Object) []Object {
 	objects = slices.Clone(objects)
 	for index := range objects {
 		if object := &objects[index]; object.IsSpare {
-			object.IsSpare, object.IsSealed = false, false
+			object.IsSpare, object.HasOnlyLaterCopies, object.IsSealed = false, false, false
 		}
 	}
 	return objects

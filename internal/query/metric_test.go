@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
+	"ringlog/internal/query/logs"
 	"ringlog/internal/slowtest"
 )
 
@@ -145,6 +146,26 @@ func TestT7CopyOfCheckedEntryCountsOnce(t *testing.T) {
 		w.publishRun(1, roundLayout)
 	}
 	w.checkQuery(t, histogramQuery, histogramSteps)
+}
+
+// The original of the first line is published last, in a spare object.
+func TestT11EarlierCopyInASpareObjectOrdersEqualTimestamps(t *testing.T) {
+	w := newMetricWorld(t, 1, nil)
+	newPush := func(line string) []model.Run {
+		return []model.Run{{Key: newKey("env", "prod"), Entries: []model.Entry{{Timestamp: testStart, Line: []byte(line)}}}}
+	}
+	w.sendPush(newPush("n=2"), 1)
+	w.sendPush(newPush("n=1"), 0)
+	w.sendPush(newPush("n=2"), 0)
+	for partition := range 2 {
+		w.flushPartition(partition, 0)
+		w.publishRun(partition, roundLayout)
+	}
+	w.checkQuery(t, `first_over_time({env="prod"} | logfmt | unwrap n [1m])`, logql.Steps{Start: testStart, End: testStart, Step: int64(time.Second)})
+	result := mustSucceed(w.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{env="prod"}`, logs.Forward, 1)))
+	if line := result.Entries[0].Line; line != "n=2" {
+		t.Errorf("the first line is %q, expected n=2", line)
+	}
 }
 
 func TestI14CountReadsNoSpareObject(t *testing.T) {

@@ -125,8 +125,8 @@ func (w *metricWorld) sendPush(runs []model.Run, partitions ...int) {
 
 // runLayout describes a sorted run.
 type runLayout struct {
-	isChecked, isSpare, withTimestamps, hasTotals bool
-	pageLimits                                    catalog.PageLimits
+	isChecked, isSpare, hasOnlyLaterCopies, withTimestamps, hasTotals bool
+	pageLimits                                                        catalog.PageLimits
 	// objectEntries is the size of an object.
 	objectEntries int
 	options       block.WriterOptions
@@ -179,9 +179,9 @@ func (c *testCluster) publishRun(partition int, layout runLayout) {
 	mustSucceed(0, merged.Err())
 	mustSucceed(0, prober.Flush())
 	change.Add = c.uploadRun(transaction, entries[probe.Absent], layout)
-	layout.isChecked = false
+	layout.isChecked, layout.isSpare = false, partition%2 == 1 // As a slice does, and otherwise as a round does.
 	change.Add = append(change.Add, c.uploadRun(transaction, entries[probe.EarlierCopy], layout)...)
-	layout.isSpare = true
+	layout.isSpare, layout.hasOnlyLaterCopies = true, true
 	change.Add = append(change.Add, c.uploadRun(transaction, entries[probe.Copy], layout)...)
 	mustSucceed(transaction.Commit(c.t.Context(), change))
 	c.publishCount++
@@ -198,7 +198,7 @@ func (c *testCluster) uploadRun(transaction *catalog.Transaction, entries []mode
 		data, _, err := writer.Finish()
 		object := transaction.NewObject()
 		object.Section, object.SortedRun, object.IsChecked = info.Section, sortedRun, layout.isChecked
-		object.IsSpare = layout.isSpare
+		object.IsSpare, object.HasOnlyLaterCopies = layout.isSpare, layout.hasOnlyLaterCopies
 		object.SetKeyBounds(info.FirstKey, info.LastKey)
 		if data = mustSucceed(data, err); layout.isChecked {
 			object.PlacementKey = c.allocateID().Sequence

@@ -124,7 +124,10 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggrega
 // listSources omits the spare objects of listed (I14), unless the result depends on which copy of an entry is the earliest.
 func (l *leafQuery) listSources(listed *snapshot.Snapshot) []plan.Source {
 	return slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool {
-		return !l.dependsOnOrder && source.Section != nil && source.Section.Object != nil && source.Section.Object.IsSpare
+		if source.Section == nil || source.Section.Object == nil {
+			return false
+		}
+		return source.Section.Object.IsSpare && (!l.dependsOnOrder || source.Section.Object.HasOnlyLaterCopies)
 	})
 }
 

@@ -179,6 +179,7 @@ func (q *Query) TrackSources(ctx context.Context, scope wire.Cell) (*snapshot.Tr
 // TrackLeadingSources is TrackSources for the part of scope that limit allows.
 func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit catalog.ListLimit) (*snapshot.Tracker, error) {
 	request := q.newSnapshotRequest(scope)
+	request.IsNeeded = func(object *catalog.Object) bool { return !object.HasOnlyLaterCopies }
 	if request.Limit = limit; limit.ObjectCount == 0 {
 		request.Budget = q.newObjectBudget()
 	}

@@ -72,6 +72,10 @@ func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transac
 	if err != nil {
 		return err
 	}
+	hasOnlyLaterCopies := !slices.ContainsFunc(removed, func(object catalog.Object) bool { return !object.HasOnlyLaterCopies })
+	for index := range output.Objects {
+		output.Objects[index].HasOnlyLaterCopies = hasOnlyLaterCopies
+	}
 	if err := r.commitLock.Acquire(ctx, 1); err != nil {
 		return err
 	}

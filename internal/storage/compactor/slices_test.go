@@ -91,6 +91,21 @@ func TestSliceStoresRebatchedResendsAsSpareWithoutReadingAnObject(t *testing.T) 
 	})
 }
 
+func TestSliceWithEarlierCopiesStaysVisibleToSearchesAfterAMerge(t *testing.T) {
+	runWithSliceNode(t, func(t *testing.T, n *sliceNode) {
+		original := n.newRecord(push{largeTenant, 2, 2, time.Second})
+		requireNoError(t, n.publishSlice(newAttempt(original, time.Now())))
+		n.publishInRounds(newAttempt(original, time.Now()))
+		require.Equal(t, true, n.listSpareObjects(largeTenant)[0].HasOnlyLaterCopies)
+		requireNoError(t, n.publishSlice(original))
+		time.Sleep(4 * time.Hour)
+		requireNoError(t, n.flusher.Maintain(t.Context()))
+		if spare := n.listSpareObjects(largeTenant); len(spare) != 1 || spare[0].HasOnlyLaterCopies {
+			t.Errorf("the spare objects are %+v, expected one that searches read", spare)
+		}
+	})
+}
+
 func TestSliceLeavesEntriesBeforeTheHorizonToCompaction(t *testing.T) {
 	runWithSliceNode(t, func(t *testing.T, n *sliceNode) {
 		scattered := n.newRecord(push{largeTenant, 2, 100, 300 * 24 * time.Hour})

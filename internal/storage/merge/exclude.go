@@ -102,7 +102,7 @@ func (m *Merger) RemoveExcludedEntries(ctx context.Context, transaction *catalog
 			// The new ID has no position in the old sorted run.
 			SortedRun: max(m.environment.Random(), 1), CreatedAt: m.environment.Now().Unix(), PlacementKey: object.PlacementKey,
 			IsSealed: object.IsSealed, IsChecked: object.IsChecked, IsJoined: object.IsJoined, IsSpare: object.IsSpare,
-			HasEarlierCopies: object.HasEarlierCopies, IsPublishedOnTime: object.IsPublishedOnTime,
+			HasOnlyLaterCopies: object.HasOnlyLaterCopies, HasEarlierCopies: object.HasEarlierCopies, IsPublishedOnTime: object.IsPublishedOnTime,
 		})
 		remaining = step.output.Objects
 		return err

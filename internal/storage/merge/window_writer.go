@@ -298,9 +298,9 @@ func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
 	w.outputs = slices.Delete(w.outputs, index, index+1)
 	probed := w.findProbe(output.window)
 	_, err := w.uploadObject(ctx, output.writer, catalog.Object{
-		HasEarlierCopies:  output.hasEarlierCopies,
-		IsChecked:         probed != nil && !probed.hasFailed && !output.hasEarlierCopies && !output.isSpare,
-		IsSpare:           output.isSpare,
+		HasEarlierCopies: output.hasEarlierCopies,
+		IsChecked:        probed != nil && !probed.hasFailed && !output.hasEarlierCopies && !output.isSpare,
+		IsSpare:          output.isSpare, HasOnlyLaterCopies: output.isSpare,
 		IsPublishedOnTime: w.isOnTime(output.firstArrival),
 	})
 	if err != nil {
