@@ -37,6 +37,11 @@ func (m *Manifest) LimitCredit(ctx context.Context, creditBytes int64) int64 {
 	if creditBytes <= 0 || current.Ingestion.ResetVersion != 0 || len(current.Expiries) > 0 {
 		return creditBytes
 	}
+	// The sum below visits every object, in a commit that the tenant's other publications wait for.
+	const maxSummedObjects = 1 << 18
+	if current.Tree.summarize().ObjectCount > maxSummedObjects {
+		return creditBytes
+	}
 	removedBytes := current.Ingestion.RawBytes
 	if err := m.VisitObjects(ctx, model.AllTime, func(object *Object) bool {
 		removedBytes -= object.getCountedBytes()

@@ -146,8 +146,8 @@ func (s *services) IsOutlier(node model.NodeID) bool {
 }
 
 func (s *services) GetPlacementNode(tenant string, placementKey uint64) model.NodeID {
-	for _, worker := range placement.GetWorkers(s.rings.Current(), tenant).GetNodes(placementKey, 1) {
-		return worker.ID
+	if workers := placement.GetWorkers(s.rings.Current(), tenant); len(workers.Nodes) > 0 {
+		return workers.Nodes[workers.FindFirst(placementKey, func(int) bool { return true })].ID
 	}
 	return ""
 }

@@ -44,7 +44,8 @@ func GetDefaultMemoryLimit(isLocalCluster bool) int64 {
 const (
 	recordIndexDivisor = 5
 	tailDivisor        = 8
-	catalogDivisor     = 64
+	// At 12 GiB, the catalog holds the 300,000 objects of 15 minutes of the largest burst, which each of its searches lists.
+	catalogDivisor = 32
 )
 
 // configureGarbageCollector makes the runtime keep the resident memory of the process under limit, and collect less

@@ -10,7 +10,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/version"
 )
 
 // A tenant has workersPerPartition workers for each partition of its shard, so that they grow with its data.
@@ -18,6 +20,9 @@ const (
 	minWorkerCount      = 8
 	workersPerPartition = 3
 )
+
+// flusherWorkersFeature keeps two releases from searching the same objects on different nodes.
+var flusherWorkersFeature = version.Feature{Name: "flushers among the workers", Version: 3}
 
 // Workers is a tenant's shuffle shard of queriers. It orders them for each key by rendezvous hashing, so the keys of a
 // node that fails or leaves spread over all others, and no other key moves.
@@ -33,10 +38,37 @@ func GetWorkers(current *ring.Ring, tenant string) Workers {
 	}
 	_, shard := current.GetWriteShard(tenant)
 	workers := Workers{Nodes: current.GetWorkers(tenant, max(minWorkerCount, workersPerPartition*len(shard)))}
+	if current.GetClusterVersion() >= flusherWorkersFeature.Version {
+		includeFlushers(workers.Nodes, current, shard)
+	}
 	for _, node := range workers.Nodes {
 		workers.hashes = append(workers.hashes, xxh3.HashString(string(node.ID)))
 	}
 	return workers
+}
+
+// includeFlushers replaces the last of nodes by those first-ranked replicas of shard that nodes lacks. Such a replica encodes the
+// tenant's slices, so as their worker it has them cached without a read of the bucket.
+func includeFlushers(nodes []ring.Node, current *ring.Ring, shard []ring.Partition) {
+	isMissing := make(map[model.NodeID]bool, len(shard))
+	for _, partition := range shard {
+		isMissing[partition.Replicas[0]] = true
+	}
+	var replaceable []int
+	for index, node := range nodes {
+		if !isMissing[node.ID] {
+			replaceable = append(replaceable, index)
+		}
+		delete(isMissing, node.ID)
+	}
+	for _, partition := range shard {
+		if id := partition.Replicas[0]; isMissing[id] && len(replaceable) > 0 {
+			if node, _ := current.GetNode(id); node.State == ring.StateActive && node.Roles.Has(ring.RoleQuerier) {
+				nodes[replaceable[len(replaceable)-1]], replaceable = node, replaceable[:len(replaceable)-1]
+			}
+			delete(isMissing, id)
+		}
+	}
 }
 
 // GetNodes returns the first count workers for key.

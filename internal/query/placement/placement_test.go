@@ -1,9 +1,12 @@
 package placement
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 )
 
@@ -31,5 +34,21 @@ func TestKeysOfExcludedWorkerSpreadOverAllOthers(t *testing.T) {
 	}
 	if len(successors) != len(workers.Nodes)-1 {
 		t.Errorf("expected %d successors of worker 0, actual %d", len(workers.Nodes)-1, len(successors))
+	}
+}
+
+func TestWorkersIncludeTheFlushersOfTheShard(t *testing.T) {
+	earlier := ringtest.NewRing(t, ringtest.NewNodes(90))
+	current := ringtest.Modify(t, earlier, func(state *ring.State) { state.ClusterVersion = flusherWorkersFeature.Version })
+	for tenantNumber := range 50 {
+		tenant, isWorker := fmt.Sprint(tenantNumber), map[model.NodeID]bool{}
+		for _, node := range GetWorkers(current, tenant).Nodes {
+			isWorker[node.ID] = true
+		}
+		_, shard := current.GetWriteShard(tenant)
+		isMissing := func(partition ring.Partition) bool { return !isWorker[partition.Replicas[0]] }
+		if expected := len(GetWorkers(earlier, tenant).Nodes); len(isWorker) != expected || slices.ContainsFunc(shard, isMissing) {
+			t.Errorf("tenant %s: expected %d workers with the first replicas of %v, actual %v", tenant, expected, shard, isWorker)
+		}
 	}
 }

@@ -13,8 +13,9 @@ import (
 
 const (
 	// replacementDelay is how long an owner or a table node is unresponsive before it is replaced. The transport notices a
-	// silence after another second. A successor starts with empty caches, so a short outage costs less than two handovers.
-	replacementDelay = 9 * time.Second
+	// silence only after a second. The sum is about the time in which a successor fills its table, so a shorter outage
+	// costs less than a handover.
+	replacementDelay = 4 * time.Second
 	// observationTimeout is the time after which an earlier silence of a node says nothing about its present one.
 	observationTimeout = time.Minute
 	// candidateCount is how many nodes may be silent before a role stays with its first one. A zone's failure leaves one.

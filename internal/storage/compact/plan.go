@@ -56,7 +56,9 @@ func selectBackgroundRuns(runs []merge.SortedRun, day int64, now time.Time, inte
 		return runs, true
 	}
 	runs = slices.DeleteFunc(runs, func(run merge.SortedRun) bool {
-		return run.CreatedAt.After(now) || run.Size >= minSliceBytes && run.TimeRange.Max > now.Add(-sliceLifetime*interval).UnixNano()
+		// Searches find a recent checked run on its builder, and the tables have its rows. A merge would lose both.
+		isRecent := run.IsChecked && run.TimeRange.Max > now.Add(-min(model.RecentWindow, interval)).UnixNano()
+		return run.CreatedAt.After(now) || isRecent || run.Size >= minSliceBytes && run.TimeRange.Max > now.Add(-sliceLifetime*interval).UnixNano()
 	})
 	for _, tier := range splitByTier(runs) {
 		if len(tier) >= tierFanIn {

@@ -86,3 +86,13 @@ func TestTimeSlicesJoinATierOnlyWhenTheyAreOld(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallCheckedRunsJoinATierOnlyAfterTheRecentWindow(t *testing.T) {
+	written := time.Unix(3600, 0)
+	for age, expected := range map[time.Duration]int{model.RecentWindow - time.Second: 0, model.RecentWindow: tierFanIn} {
+		run := merge.SortedRun{Size: 1000, IsChecked: true, TimeRange: model.TimeRange{Max: written.UnixNano()}, CreatedAt: written}
+		if selected, _ := selectBackgroundRuns(slices.Repeat([]merge.SortedRun{run}, tierFanIn), 0, written.Add(age), interval); len(selected) != expected {
+			t.Errorf("at the age %v, %d runs were selected, expected %d", age, len(selected), expected)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/require"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/repair"
 	"ringlog/internal/storage/table"
 	"ringlog/internal/transport"
 )
@@ -103,6 +104,29 @@ func TestSliceWithEarlierCopiesStaysVisibleToSearchesAfterAMerge(t *testing.T) {
 		if spare := n.listSpareObjects(largeTenant); len(spare) != 1 || spare[0].HasOnlyLaterCopies {
 			t.Errorf("the spare objects are %+v, expected one that searches read", spare)
 		}
+	})
+}
+
+func TestSliceInTheRangeOfALostObjectReadsNoOtherObject(t *testing.T) {
+	runWithSliceNode(t, func(t *testing.T, n *sliceNode) {
+		lost, kept := n.newRecord(push{largeTenant, 3, 100, time.Minute}), n.newRecord(push{largeTenant, 4, 100, time.Minute})
+		requireNoError(t, n.publishSlice(lost))
+		lostKey := n.listObjects(largeTenant)[0].Key()
+		requireNoError(t, n.publishSlice(kept))
+		requireNoError(t, n.bucket.Delete(t.Context(), lostKey))
+		requireNoError(t, require.Value(repair.FindDamagedObject(t.Context(), n.node.store, lostKey, nil)).Abandon(t.Context()))
+		readIngestedBytes := func() int64 {
+			return require.Value(n.node.store.ReadManifest(t.Context(), largeTenant)).GetIngestionCounter().RawBytes
+		}
+		expected, keptKey := readIngestedBytes(), n.listObjects(largeTenant)[0].Key()
+		n.bucket.SetHook(func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
+			if key == keptKey {
+				t.Errorf("the commit reads object %s", key)
+			}
+			return apply()
+		})
+		requireNoError(t, n.publishSlice(lost, kept))
+		require.Equal(t, expected, readIngestedBytes())
 	})
 }
 

@@ -206,7 +206,7 @@ func (p *publicationCredit) measureCredit(ctx context.Context, current *catalog.
 	var creditBytes int64
 	added = slices.DeleteFunc(added, func(object catalog.Object) bool { return !deletions.Overlaps(object.Section.TimeRange) })
 	if len(added) > 0 {
-		creditBytes, err = p.countRemovedBytes(ctx, current, added, deletions)
+		creditBytes, err = p.countRemovedBytes(ctx, current, added, deletions, change.IsValidated)
 	}
 	if err != nil {
 		if p.shouldFailCommit(ctx, tenant, err) {
@@ -265,7 +265,11 @@ func (p *publicationCredit) listAppliedDeletions(ctx context.Context, current *c
 
 // countRemovedBytes returns the size of the entries of added that deletions selects and current lacks. The others are duplicates,
 // whose removal lowers the counter. It sets p.selectedBytes also after an error.
+//
+// With isValidated, added is slices, whose known copies are in spare objects. Their neighbors are all slices of the last minutes, and
+// reading those would stop the tenant's commits for that long. So the result is then an upper bound.
 func (p *publicationCredit) countRemovedBytes(ctx context.Context, current *catalog.Manifest, added []catalog.Object, deletions model.Deletions,
+	isValidated bool,
 ) (int64, error) {
 	counter := p.newDistinctCounter(memory.Publish, sched.Publish)
 	filtered := counter
@@ -282,6 +286,9 @@ func (p *publicationCredit) countRemovedBytes(ctx context.Context, current *cata
 	}
 	if p.scanError != nil || len(p.selected) == 0 {
 		return 0, p.scanError
+	}
+	if isValidated {
+		return p.selectedBytes, nil
 	}
 	neighbors, err := listNeighbors(ctx, current, p.selected)
 	if err != nil || len(neighbors) == 0 {

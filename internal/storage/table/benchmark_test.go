@@ -5,6 +5,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -119,6 +120,13 @@ var historyMethod = transport.Method{ID: 779, Class: transport.ClassBulk}
 
 // historyCluster sends the loads of rows to historyMethod on node 2.
 type historyCluster struct{ *testNode }
+
+func (historyCluster) ListWorkers(_ string, placementKeys []uint64) (workers []model.NodeID) {
+	for _, key := range placementKeys {
+		workers = append(workers, model.NodeID(strconv.Itoa(int(key%126))))
+	}
+	return workers
+}
 
 func (c historyCluster) Call(ctx context.Context, id model.NodeID, method transport.Method, request []byte) ([]byte, error) {
 	if method == transport.MethodGetObjectRows {
