@@ -22,11 +22,10 @@ import (
 // the builder unless that has failed. A worker without the rows decodes the object.
 
 const (
-	// A table loads up to maxLoadedObjects in one step, with maxParallelLoads requests of about maxRequestRows in flight.
-	maxLoadedObjects = 8192
+	// A table has maxParallelLoads requests of about maxRequestRows in flight.
 	maxParallelLoads = 16
 	maxRequestRows   = 128 << 10
-	// loadTimeout bounds a step. It outlasts the request that needs it, so that short queries still fill a table.
+	// loadTimeout bounds a call of loadRows. It outlasts the request that needs it, so that short queries still fill a table.
 	loadTimeout = time.Minute
 	// maxConcurrentDecodes bounds the memory of decoding, which cannot wait for a class: flushers hold those during a claim.
 	maxConcurrentDecodes = 2
@@ -197,15 +196,24 @@ func (s *Service) planLoads(key tableKey, objects []missingObject) (loads []*loa
 	return loads
 }
 
-// loadRows gives t the rows of some of objects, beginning with the first.
+// loadRows gives t the rows of objects, roughly in their order.
 func (s *Service) loadRows(callerContext context.Context, t *servedTable, objects []missingObject) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(callerContext), loadTimeout)
 	defer cancel()
-	loads := s.planLoads(t.key, objects[:min(len(objects), maxLoadedObjects)])
+	t.expectObjects(objects, t.key.Range.Count)
+	defer t.expectObjects(nil, 1)
+	loads := s.planLoads(t.key, objects)
 	return s.environment.RunTasks(len(loads), maxParallelLoads, func(index int) error { return s.runLoad(ctx, t, loads[index]) })
 }
 
 func (s *Service) runLoad(ctx context.Context, t *servedTable, planned *load) error {
+	// A shortage of memory may have moved the horizon since the load was planned.
+	horizon := t.getHorizon()
+	if planned.objects = slices.DeleteFunc(planned.objects, func(missing missingObject) bool {
+		return missing.use == useIndex && missing.getSeconds().Max < horizon
+	}); len(planned.objects) == 0 {
+		return nil
+	}
 	request := &objectRowsRequest{Range: t.key.Range}
 	for _, missing := range planned.objects {
 		request.Objects = append(request.Objects, missing.object)

@@ -109,6 +109,8 @@ type Table struct {
 	// secondsMutex guards seconds while mutex is held for reading.
 	secondsMutex sync.Mutex
 	seconds      map[int64]*rowSet
+	// expectedCounts estimates the rows of each second while objects are being loaded. secondsMutex guards it.
+	expectedCounts map[int64]int64
 }
 
 // newTable returns an empty table. seed must be unknown to the tenant.
@@ -252,9 +254,8 @@ func (t *Table) checkCoverage(r *root, seconds secondRange) (minSecond int64, _ 
 func (t *Table) lockSet(sets map[int64]*rowSet, group rowGroup, isAdding bool) *rowSet {
 	// A second is complete about this much later, and the next ones have about as many rows.
 	const neighborDistance = 4
-	var expectedCount int64
 	t.secondsMutex.Lock()
-	set := sets[group.Second]
+	set, expectedCount := sets[group.Second], t.expectedCounts[group.Second]
 	if set == nil && isAdding {
 		set = &rowSet{multiplier: t.multiplier, slots: make([]slot, 1)}
 		sets[group.Second] = set
@@ -276,6 +277,18 @@ func (t *Table) lockSet(sets map[int64]*rowSet, group rowGroup, isAdding bool) *
 	set.publishedCount.Store(int64(set.usedCount))
 	set.prefetchSlots(group)
 	return set
+}
+
+// expectObjects lets the sets grow at once for the rows of objects, or ends that if there are none. An object counts for
+// its last second.
+func (t *Table) expectObjects(objects []missingObject, rangeCount int) {
+	counts := map[int64]int64{}
+	for index := range objects {
+		counts[objects[index].getSeconds().Max] += objects[index].Section.EntryCount / int64(rangeCount)
+	}
+	t.secondsMutex.Lock()
+	defer t.secondsMutex.Unlock()
+	t.expectedCounts = counts
 }
 
 // addHolder returns the value for the slots of h in set, which is locked.
@@ -344,6 +357,12 @@ func (t *Table) releaseRows(h *holder) {
 	if rows := h.rows.Swap(nil); rows != nil {
 		t.byteCount.Add(-int64(rows.countRows()) * rowBytes)
 	}
+}
+
+func (t *Table) getHorizon() int64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.horizon
 }
 
 func (t *Table) raiseHorizon(horizon int64) {
