@@ -132,7 +132,9 @@ func CompareObjectIDs(a, b ObjectID) int {
 }
 
 func (id ObjectID) formatKey(tenant, suffix string) string {
-	return fmt.Sprintf("%s%d-%s-%d%s", formatTenantPrefix(tenant), id.Epoch, id.Writer, id.Sequence, suffix)
+	// A search formats the key of each object in its range, and fmt would take a sixth of its coordinator's time.
+	return formatTenantPrefix(tenant) + strconv.FormatUint(id.Epoch, 10) + "-" + id.Writer.String() + "-" +
+		strconv.FormatUint(id.Sequence, 10) + suffix
 }
 
 // parseObjectKey returns the ID in the key of one of the tenant's data objects or pages.

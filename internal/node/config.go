@@ -59,6 +59,10 @@ type Config struct {
 	// and no bucket read. It is off until a run at the production load and an independent search for lost or repeated lines have
 	// passed, and should then replace rounds. See journal/decisions/slices.md.
 	UsesSlices bool
+	// MinPartitionsForTasks, unless it is 0, is the size of a read set from which filtered searches send partition tasks. Their
+	// coordinator then handles no record. It is off because counts and objects still need their listings, and because the tasks
+	// have not run at the production load. Turn it on if that run shows a gain. See journal/decisions/partition-tasks.md.
+	MinPartitionsForTasks int
 	// CompactionInterval takes its default if it is 0. DeletionDelay is how long replaced objects stay in the bucket.
 	CompactionInterval, DeletionDelay time.Duration
 	// Controller applies while this node changes the ring. Zero fields take defaults.

@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/query/forward"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/recent"
+	"ringlog/internal/quorum"
 	"ringlog/internal/vfs"
 )
 
@@ -51,7 +52,7 @@ func (s *services) newRecentService() *recent.Service {
 	})
 }
 
-func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
+func (n *node) newQuerier(s *services, lister *quorum.Client) *query.Services {
 	config := query.Config{
 		Config: plan.Config{
 			Self: s.server.GetPeer(), Client: s.client, Peers: s.peers, Rings: s.rings, Lister: lister, Catalog: s.catalog, Clock: s.clock,
@@ -60,6 +61,11 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 			CountScannedBytes: s.usage.CountScannedBytes, Logger: s.logger, Registerer: n.registry,
 		},
 		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries, Versions: s.versions,
+	}
+	config.PartitionLister = lister
+	config.UsesPartitionTasks = func(partitionCount int) bool {
+		minCount := n.config.MinPartitionsForTasks
+		return minCount > 0 && partitionCount >= minCount && s.versions.IsActive(plan.PartitionTasksFeature)
 	}
 	config.Tables, config.UsesTables = s.tables, s.usesSlices
 	if s.ingester != nil {

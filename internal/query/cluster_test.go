@@ -45,7 +45,10 @@ const (
 
 // testCluster is real queriers, transport, catalog and compactor over an in-memory bucket, with fake ingesters.
 type testCluster struct {
-	deletions atomic.Pointer[model.Deletions]
+	deletions          atomic.Pointer[model.Deletions]
+	usesPartitionTasks atomic.Bool
+	// The next failingListingCount calls of ListPartition fail.
+	failingListingCount, combinedListingCount atomic.Int64
 
 	t         testing.TB
 	store     *buckettest.Memory
@@ -112,6 +115,7 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*query.Config
 				Catalog:       catalog.New(catalog.Config{Bucket: bucket.NewSharded(c.store)}), Logger: logger,
 				Scheduler: sched.New(2), Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
 				GetRetention: func(string) time.Duration { return 0 }, GetDeletions: c.getDeletions,
+				PartitionLister: c, UsesPartitionTasks: func(int) bool { return c.usesPartitionTasks.Load() },
 			},
 			Server: server, Records: c, Bucket: bucket.NewSharded(c.store), Versions: version.NewGate(version.Supported),
 		}

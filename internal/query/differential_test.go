@@ -42,6 +42,7 @@ func newRandomWorld(t *testing.T, seed uint64) *randomWorld {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := &randomWorld{testCluster: newTestCluster(t, 4), random: random, timestampCount: choose[int64](random, 1, 4, 50, 3000)}
 	w.setPhaseDivisor(choose(random, 1, 1e2, 1e5))
+	w.usesPartitionTasks.Store(seed%3 == 0)
 	var pushes [][]model.Run
 	streamCount, blockBytes := choose(random, 1, 5, 60), choose(random, 200, 1000, 0)
 	for arrival := range int64(60) {
@@ -58,10 +59,14 @@ func newRandomWorld(t *testing.T, seed uint64) *randomWorld {
 			w.publishPartition(partition)
 		}
 	}
+	w.sortEntries()
+	return w
+}
+
+func (w *randomWorld) sortEntries() {
 	slices.SortFunc(w.entries, func(a, b referenceEntry) int {
 		return cmp.Or(cmp.Compare(a.entry.Timestamp, b.entry.Timestamp), bytes.Compare(a.key, b.key), model.CompareEntries(&a.entry, &b.entry))
 	})
-	return w
 }
 
 func (w *randomWorld) generateRuns(streamCount int, pushIndex int64) []model.Run {
@@ -130,7 +135,11 @@ func (w *randomWorld) choosePipeline() string {
 }
 
 func (w *randomWorld) checkLogQuery(t *testing.T) {
-	request := newLogRequest(w.choosePipeline(), choose(w.random, logs.Forward, logs.Backward), choose(w.random, 1, 2, 7, 50, 5000))
+	w.checkLogRequest(t, newLogRequest(w.choosePipeline(), choose(w.random, logs.Forward, logs.Backward), choose(w.random, 1, 2, 7, 50, 5000)))
+}
+
+// checkLogRequest chooses the time range, the interval and the first page of request.
+func (w *randomWorld) checkLogRequest(t *testing.T, request logs.Request) {
 	request.TimeRange = w.chooseTimeRange()
 	skip := 0
 	switch w.random.IntN(4) {

@@ -90,8 +90,10 @@ func New(config Config) *Services {
 	if config.GetUnrecordedTimeCorrection == nil {
 		config.GetUnrecordedTimeCorrection = func() *ring.TimeCorrection { return nil }
 	}
+	logService := logs.NewService(coordinator)
+	logService.RegisterPartitionTasks(config.Server)
 	return &Services{
-		Logs: logs.NewService(coordinator), Labels: labels.NewService(coordinator, metricService), Metrics: metricService,
+		Logs: logService, Labels: labels.NewService(coordinator, metricService), Metrics: metricService,
 		Coordinator: coordinator, Catalog: config.Catalog, Clock: cmp.Or(config.Clock, clock.System),
 		Rings: config.Rings, GetUnrecordedTimeCorrection: config.GetUnrecordedTimeCorrection, GetClockLag: func() clock.Lag { return clock.Lag{} },
 	}

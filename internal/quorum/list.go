@@ -122,12 +122,20 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		responses[index], err = c.readPartition(ctx, r, &readSet[index], request)
 		return err
 	})
-	if err == nil {
-		err = c.confirmRing(ctx, r, tenant, responses)
-	}
 	if err != nil {
 		return Listing{}, cmp.Or(ctx.Err(), err)
 	}
+	return c.combineResponses(ctx, r, tenant, timeRange, maxRecords, cursor, responses)
+}
+
+// combineResponses takes the responses of each partition of the tenant's read set.
+func (c *Client) combineResponses(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange, maxRecords int, cursor Cursor,
+	responses [][]listResponse,
+) (Listing, error) {
+	if err := c.confirmRing(ctx, r, tenant, responses); err != nil {
+		return Listing{}, cmp.Or(ctx.Err(), err)
+	}
+	readSet := r.GetReadSet(tenant)
 	var largestCount, expectedCount int
 	for _, partitionResponses := range responses {
 		partitionCount := 0

@@ -155,6 +155,11 @@ func (s *Server) listReplica(ctx context.Context, slot *sched.Slot, request list
 		return response, err
 	}
 	response.Listing = completeListing()
+	if len(response.Listing.Objects) == 0 && !request.IsIncremental {
+		// Then no record of the tenant and time range is covered. The set has a range for each node that writes to the partition,
+		// so it would make the listings of a large tenant quadratic in the size of the cluster.
+		response.Listing.Covered = nil
+	}
 	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
 	response.Listing.Records = nil
 	response.RecordCount = len(records)

@@ -38,6 +38,8 @@ const (
 	ProcedureCollectLabels = 440
 	ProcedureScanMetrics   = 460
 	ProcedureProbeMetrics  = 461
+	// ProcedureSearchPartition is a partition task of query/plan, from cluster version 3.
+	ProcedureSearchPartition = 472
 	// ProcedureCountThroughTables needs cluster version 3.
 	ProcedureCountThroughTables = 462
 )

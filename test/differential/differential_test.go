@@ -28,8 +28,9 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 12, "number of seeds; each has its own tenant, data and queries")
-	firstSeed = flag.Uint64("first-seed", 1, "first seed")
+	seedCount     = flag.Uint64("seeds", 12, "number of seeds; each has its own tenant, data and queries")
+	firstSeed     = flag.Uint64("first-seed", 1, "first seed")
+	serveArgument = flag.String("serve-arg", "", "further argument of each node, such as an experimental switch")
 )
 
 const (
@@ -45,7 +46,7 @@ func TestClusterMatchesNaiveEvaluator(t *testing.T) {
 	if testing.Short() {
 		*seedCount = 1
 	}
-	nodeURLs := clustertest.Start(t, localcluster.Config{NodeCount: nodeCount}).GetNodeURLs()
+	nodeURLs := clustertest.Start(t, localcluster.Config{NodeCount: nodeCount, ServeArguments: strings.Fields(*serveArgument)}).GetNodeURLs()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()

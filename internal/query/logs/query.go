@@ -40,6 +40,8 @@ type logQuery struct {
 	scope wire.Cell
 	// tracker covers the part of the time range that is being searched.
 	tracker *snapshot.Tracker
+	// hasSearched is set by the first call of findFirst.
+	hasSearched bool
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
 	// latestArrival is the greatest Arrival of the copies that the searches and merges have seen.
@@ -109,10 +111,13 @@ func (l *logQuery) trackWindow(ctx context.Context, timestamp int64) (err error)
 	if l.tracker == nil || !l.tracker.GetSnapshot().TimeRange.Contains(timestamp) {
 		bounds := l.scope
 		bounds.TimeRange = l.direction.startAt(bounds.TimeRange, timestamp)
-		limit := catalog.ListLimit{ObjectCount: int(windowObjectCount/l.service.PhaseDivisor) + 1, IsBackward: l.direction == Backward}
-		l.tracker, err = l.query.TrackLeadingSources(ctx, bounds, limit)
+		l.tracker, err = l.query.TrackLeadingSources(ctx, bounds, l.getWindowLimit())
 	}
 	return err
+}
+
+func (l *logQuery) getWindowLimit() catalog.ListLimit {
+	return catalog.ListLimit{ObjectCount: int(windowObjectCount/l.service.PhaseDivisor) + 1, IsBackward: l.direction == Backward}
 }
 
 // findFirst returns the first limit entries of bounds. If isTruncated, it has returned fewer, but at least one, because they
@@ -122,6 +127,10 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 	maxBytes = max(maxBytes+1, l.retainedBytes+maxBytes/minPageDivisor)
 	retainedBytes, excludedCount := l.retainedBytes, len(l.excluded)
 	defer func() { l.retainedBytes = retainedBytes }()
+	found, bounds, err := l.findInFirstWindow(ctx, bounds, limit, max(maxBytes-retainedBytes, 1))
+	if err != nil {
+		return nil, false, err
+	}
 	for len(found) < limit && !isTruncated && !bounds.TimeRange.IsEmpty() {
 		if err := l.trackWindow(ctx, l.direction.getFirstTimestamp(bounds.TimeRange)); err != nil {
 			return nil, false, err
@@ -133,7 +142,6 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 		s.collector.maxBytes = max(maxBytes-l.retainedBytes, 1)
 		window := &s.parameters.Cell
 		window.TimeRange = window.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)
-		var err error
 		if window.TimeRange, s.isSurveyed, err = l.surveyWindow(ctx, s.parameters); err != nil {
 			return nil, false, err
 		}

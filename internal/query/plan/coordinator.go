@@ -49,6 +49,10 @@ type Config struct {
 	Rings   ring.Provider
 	Lister  Lister
 	Catalog *catalog.Catalog
+	// PartitionLister serves partition tasks. UsesPartitionTasks, which may be nil, reports whether the queries of a tenant
+	// with partitionCount partitions send those.
+	PartitionLister    PartitionLister
+	UsesPartitionTasks func(partitionCount int) bool
 	// MinRollupObjects is the number of objects that roll-ups must replace to be worth a further part of a scope. No result depends
 	// on it, so tests lower it.
 	MinRollupObjects int64
@@ -79,6 +83,7 @@ type Coordinator struct {
 	// taskLatency has the durations of the batches of all queries.
 	taskLatency peer.Latency
 
+	partitionScans               *prometheus.CounterVec
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec
 	redundantAttempts, restarts  prometheus.Counter
@@ -105,6 +110,7 @@ func NewCoordinator(config Config) *Coordinator {
 		queryDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "ringlog_querier_query_duration_seconds", Help: "Duration of queries.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
 		}, []string{"kind"}),
+		partitionScans:    factory.NewCounterVec(describe("partition_scans_total", "Searches that sent partition tasks, by result."), []string{"result"}),
 		redundantAttempts: factory.NewCounter(describe("redundant_attempts_total", "Hedged and retried task attempts.")),
 		restarts:          factory.NewCounter(describe("restarts_total", "Queries that restarted after waiting for result memory.")),
 	}

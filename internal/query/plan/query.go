@@ -159,16 +159,24 @@ func (q *Query) RunWithView(ctx context.Context, timeRange model.TimeRange, work
 
 // RepeatUntilConsistent calls scan until all of its scopes have had the same entries. Only the last call counts as scanned.
 func (q *Query) RepeatUntilConsistent(ctx context.Context, scan func() error) error {
-	initial := q.getStatistics()
+	discardScans := q.BeginAttempt()
 	return q.view.Run(func() error {
-		current := q.getStatistics()
-		discarded := wire.Statistics{ProcessedBytes: initial.ProcessedBytes - current.ProcessedBytes, ProcessedLines: initial.ProcessedLines - current.ProcessedLines}
-		q.addStatistics(discarded)
-		if err := control.AddScannedBytes(ctx, discarded.ProcessedBytes); err != nil {
+		if err := discardScans(ctx); err != nil {
 			return err
 		}
 		return scan()
 	})
+}
+
+// BeginAttempt returns a function that removes all later scans from the query's statistics and from its count of scanned bytes.
+func (q *Query) BeginAttempt() (discardScans func(context.Context) error) {
+	initial := q.getStatistics()
+	return func(ctx context.Context) error {
+		current := q.getStatistics()
+		discarded := wire.Statistics{ProcessedBytes: initial.ProcessedBytes - current.ProcessedBytes, ProcessedLines: initial.ProcessedLines - current.ProcessedLines}
+		q.addStatistics(discarded)
+		return control.AddScannedBytes(ctx, discarded.ProcessedBytes)
+	}
 }
 
 // TrackSources takes the first snapshot of scope. A query uses one tracker at a time.
