@@ -41,6 +41,7 @@ var loads = map[string]load{
 	"quiet":   {},
 	"mix":     {},
 	"compact": {},
+	"viewers": {},
 	"readers": {50, encodeKilobyteLines, 40, func(_ context.Context, tenant string, _ int) request {
 		sent := newQuery(tenant, `{app="web"}`, 50_000)
 		sent.stopsReading = true
@@ -171,6 +172,8 @@ func (d *driver) runLoad(ctx context.Context, name string, results *outcomes) {
 		for _, path := range []string{"/admin/cluster/flush", "/admin/compact"} {
 			d.recordRequest(context.WithoutCancel(ctx), request{path: path, header: http.Header{}, body: http.NoBody}, results)
 		}
+	case "viewers":
+		d.runViewers(ctx, name, results)
 	case "peak":
 		d.peak = results
 	}

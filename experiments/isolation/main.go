@@ -37,7 +37,7 @@ var (
 	basePort      = flag.Int("port", 3100, "first of the cluster's 7 ports")
 	duration      = flag.Duration("duration", 8*time.Second, "duration of each load")
 	seed          = flag.Uint64("seed", 1, "seed of the load mix")
-	loadNames     = flag.String("loads", "quiet,readers,names,selector,series,uploads,regexp,template,gzip,heavy,scan,ties,compact,mix", "loads to run; also peak and flood")
+	loadNames     = flag.String("loads", "quiet,readers,names,selector,series,uploads,regexp,template,gzip,heavy,scan,ties,compact,mix", "loads to run; also peak, flood and viewers")
 )
 
 func main() {

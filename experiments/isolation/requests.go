@@ -162,7 +162,8 @@ func (o *outcomes) String() string {
 	if len(sorted) == 0 {
 		return fmt.Sprint(o.statusCounts)
 	}
-	return fmt.Sprintf("%v p50 %s p99 %s max %s", o.statusCounts, sorted[len(sorted)/2], sorted[len(sorted)*99/100], sorted[len(sorted)-1])
+	return fmt.Sprintf("%v p50 %s p95 %s p99 %s max %s", o.statusCounts, sorted[len(sorted)/2], sorted[len(sorted)*95/100],
+		sorted[len(sorted)*99/100], sorted[len(sorted)-1])
 }
 
 // runAtRate starts task at each interval until ctx ends, and then waits for all of them.

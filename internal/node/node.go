@@ -105,6 +105,8 @@ func Run(ctx context.Context, config Config) error {
 	// The services outlive the HTTP server, so that the requests in progress can finish; see shutdown.go.
 	flushCtx, cancelFlush := withGracePeriod(ctx, stopFlushTimeout)
 	defer cancelFlush()
+	drainCtx, cancelDrain := withGracePeriod(ctx, stopQueryTimeout)
+	defer cancelDrain()
 	servicesCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	group, httpCtx := errgroup.WithContext(ctx)
 	startFinished := make(chan struct{})
@@ -115,6 +117,7 @@ func Run(ctx context.Context, config Config) error {
 		<-startFinished
 		if s := n.runningServices.Load(); s != nil && ctx.Err() != nil {
 			hasFlushed = s.flushAndRecordStop(flushCtx, config.DataDirectory)
+			s.forwarding.WaitUntilIdle(drainCtx)
 		}
 		return err
 	})

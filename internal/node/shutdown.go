@@ -14,7 +14,8 @@ import (
 //  1. closes its HTTP listener, which makes it unready, and finishes the requests that it has accepted;
 //  2. refuses further records, and flushes those that it holds, until stopFlushTimeout after the signal;
 //  3. records its stop in the bucket, within stopRecordTimeout;
-//  4. stops its services. The WAL stays on the disk.
+//  4. finishes the queries that other nodes have forwarded to it, until stopQueryTimeout after the signal;
+//  5. stops its services. The WAL stays on the disk.
 //
 // A start that ends before the node serves has cast no vote, so it records the stop that it has withdrawn again. Every exit
 // that may leave unflushed records logs a warning.
@@ -23,6 +24,7 @@ import (
 const (
 	stopFlushTimeout  = 21 * time.Second
 	stopRecordTimeout = 4 * time.Second
+	stopQueryTimeout  = 10 * time.Second
 )
 
 // withGracePeriod returns a context that ends gracePeriod after parent.

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -85,6 +86,8 @@ type Service struct {
 	// attempts holds the ChunkWriter of each open call of MethodRunQuery, by runRequest.AttemptID.
 	attempts       sync.Map
 	forwardedCount prometheus.Counter
+	// servedCount counts the calls of MethodRunQuery that this node is handling.
+	servedCount atomic.Int64
 }
 
 // New returns a service. It runs no query until SetExecutor.

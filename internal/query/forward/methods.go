@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
+	"ringlog/internal/wait"
 )
 
 type runRequest struct {
@@ -44,6 +45,8 @@ func (s *Service) handleRun(ctx context.Context, request runRequest) (runReply, 
 	if !request.Query.Class.IsValid() {
 		return runReply{}, status.Errorf(status.InvalidArgument, "the query has the unknown class %d", uint8(request.Query.Class))
 	}
+	s.servedCount.Add(1)
+	defer s.servedCount.Add(-1)
 	if err := s.checkReadiness(); err != nil {
 		return runReply{}, err
 	}
@@ -67,6 +70,14 @@ func (s *Service) handleRun(ctx context.Context, request runRequest) (runReply, 
 		reply.RetryAfter = classified.RetryAfter
 	}
 	return reply, nil
+}
+
+// WaitUntilIdle returns when this node runs no query of another node, or ctx ends. A node that stops calls it, since no other node
+// can complete a response that has begun.
+func (s *Service) WaitUntilIdle(ctx context.Context) {
+	const pollInterval = 20 * time.Millisecond
+	for s.servedCount.Load() > 0 && wait.Sleep(ctx, pollInterval) {
+	}
 }
 
 func (s *Service) checkReadiness() error {
