@@ -15,7 +15,7 @@ const commonScenarioFlags = "workload=test-scale burst=10 noise-start=10s node-c
 
 // clusterScenarioFlags is the main job on running nodes of any size, with the agents of a real fleet. Its faults are external.
 const clusterScenarioFlags = "node-cores=0 tenants=30000 window=15s grace=15s verify-totals=true verify-lines=2000 read-rate=0.2 " +
-	"probe-rate=1 retry-timeout=10m attempt-timeout=10s agent-backoff=ignore-retry-after agent-queue=30 "
+	"probe-rate=1 retry-timeout=30s attempt-timeout=10s agent-backoff=ignore-retry-after agent-queue=30 "
 
 // scenarioServeArguments bound the data that the servers keep. They precede those of --serve-arg.
 var scenarioServeArguments = []string{"--deletion-delay=20s", "--publish-interval=2m"}

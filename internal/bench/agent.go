@@ -19,10 +19,11 @@ const (
 	BackoffObeyingRetryAfter = "obey-retry-after"
 )
 
+// agentPolicies holds the policy of each backoff. Its Timeout extends LoadConfig.RetryTimeout, which suits searches.
 var agentPolicies = map[string]client.RetryPolicy{
 	"":                        {},
-	BackoffIgnoringRetryAfter: {Backoff: wait.Backoff{Min: time.Second, Max: 5 * time.Minute}, IgnoresRetryAfter: true},
-	BackoffObeyingRetryAfter:  {Backoff: wait.Backoff{Min: 5 * time.Second, Max: 30 * time.Second}},
+	BackoffIgnoringRetryAfter: {Timeout: 10 * time.Minute, Backoff: wait.Backoff{Min: time.Second, Max: 5 * time.Minute}, IgnoresRetryAfter: true},
+	BackoffObeyingRetryAfter:  {Timeout: 5 * time.Minute, Backoff: wait.Backoff{Min: 5 * time.Second, Max: 30 * time.Second}},
 }
 
 const (

@@ -78,7 +78,7 @@ func (r *run) isExpectedRefusal(o *operation, err error) bool {
 // executeOperation calls send with one node after another until it succeeds or may not be retried.
 func (r *run) executeOperation(ctx context.Context, o *operation, send func(context.Context, *client.Client) error) error {
 	policy := o.policy
-	policy.Timeout, policy.AttemptTimeout = r.Load.RetryTimeout, o.attemptTimeout
+	policy.Timeout, policy.AttemptTimeout = max(policy.Timeout, r.Load.RetryTimeout), o.attemptTimeout
 	if !o.retryDeadline.IsZero() {
 		policy.Timeout = min(policy.Timeout, time.Until(o.retryDeadline))
 	}
