@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -23,11 +24,15 @@ import (
 // gcPercent trades memory for generator CPU: the live heap is small, and every push allocates its body.
 const gcPercent = 400
 
+// reportTimeout is the time after a signal in which the report is written.
+const reportTimeout = 10 * time.Second
+
 func main() {
 	debug.SetGCPercent(gcPercent)
-	// The first signal stops the run and its servers. A second one terminates the process.
+	// The first signal stops the run and its servers. A later one terminates the process, once the report has had its
+	// time: a supervisor often signals both a script and its children.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() { time.AfterFunc(reportTimeout, stop) })
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "ringlog-bench:", err)
 		os.Exit(1)

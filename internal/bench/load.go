@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	group.Wait()
 	r.followUps.Wait()
 	err := cmp.Or(background.Wait(), ctx.Err())
+	if err == nil {
+		_, err = r.saveReport(errors.New("the run has not continued after its pushes"))
+	}
 	if err == nil {
 		err = r.resendFailedPushes(ctx)
 	}

@@ -183,7 +183,7 @@ func (t *timeTable) printRequests(table io.Writer) {
 			}
 			text := formatMilliseconds(cell.Latency.GetPercentile(50)) + "; " + formatMilliseconds(cell.Latency.GetPercentile(99))
 			if cell.Failed > 0 {
-				text += fmt.Sprintf(", %.2g%% failed", 100*float64(cell.Failed)/float64(cell.Succeeded+cell.Failed))
+				text += fmt.Sprintf(", %.3g%% failed", 100*float64(cell.Failed)/float64(cell.Succeeded+cell.Failed))
 			}
 			if cell.Refusals > 0 {
 				text += fmt.Sprintf(", %d 429s", cell.Refusals)
