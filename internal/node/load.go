@@ -34,16 +34,18 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 		IsReady:       func() bool { return s.checkReadinessIgnoringSpeed() == nil },
 		ListNeighbors: func() []model.Peer { return listNeighbors(s.rings.Current(), self.ID) },
 		GetRing:       s.rings.Current,
-		SendProbe: func(target model.Peer, done func(error)) {
-			method := transport.Method{ID: transport.MethodProbeLoad.ID, Class: s.client.SelectProbeClass(target)}
-			s.client.Send(target, method, loadProbeTimeout, func(_ []byte, err error) { done(err) })
-		},
+		SendProbe:     s.sendLoadProbe,
 		PublishReport: s.server.SetLoadReport, Logger: s.logger,
 	})
 	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ringlog_saturation_ratio", Help: "Fraction of the CPU slots that pushes, flushes, rounds and searches have recently needed.",
 	}, monitor.GetMeanSaturation)
 	return monitor
+}
+
+func (s *services) sendLoadProbe(target model.Peer, done func(error)) {
+	method := transport.Method{ID: transport.MethodProbeLoad.ID, Class: s.client.SelectProbeClass(target)}
+	s.client.Send(target, method, loadProbeTimeout, func(_ []byte, err error) { done(err) })
 }
 
 func (s *services) runLoadMonitor(ctx context.Context) error {

@@ -191,6 +191,7 @@ func (c *Client) startRequest(r *request, parts [][]byte) (spaceAvailable <-chan
 		return nil
 	}
 	if local := c.config.Local; local != nil && r.peer == local.GetPeer() {
+		local.countRequestBytes(r.method.Class, sumLengths(parts))
 		local.serveLocal(r, parts)
 		return nil
 	}

@@ -59,6 +59,7 @@ type Server struct {
 	suspension      suspension
 	exclusiveMethod atomic.Pointer[Method]
 	loadReport      atomic.Uint32
+	writeBytes      atomic.Int64
 	// refusalLogTicks limits the warnings about refused connections, which anyone can cause.
 	refusalLogTicks <-chan time.Time
 }
@@ -199,4 +200,13 @@ func newHandlerContext(parent context.Context, timeout time.Duration) (context.C
 		return context.WithCancel(parent)
 	}
 	return context.WithTimeout(parent, timeout)
+}
+
+// TakeWriteBytes returns the size of the records and pushes that the server has received since the last call.
+func (s *Server) TakeWriteBytes() int64 { return s.writeBytes.Swap(0) }
+
+func (s *Server) countRequestBytes(class Class, size int) {
+	if class.getWireClass() == ClassWrite {
+		s.writeBytes.Add(int64(size))
+	}
 }

@@ -26,6 +26,7 @@ type serverConnection struct {
 	server *Server
 	queue  *sendQueue
 	reader frameReader
+	class  Class
 	// isAnonymous is set for a TLS client without a certificate. anonymousBytes is the size of the frames that it has sent.
 	isAnonymous    bool
 	anonymousBytes int
@@ -65,6 +66,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 		}
 		return
 	}
+	c.class = class
 	bufferBytes := readBufferBytes
 	if class == ClassWrite {
 		bufferBytes = writeClassReadBuffer
@@ -99,6 +101,7 @@ func (c *serverConnection) serveFrame(ctx context.Context) error {
 	}
 	switch header.kind {
 	case kindRequest:
+		c.server.countRequestBytes(c.class, header.payloadSize)
 		return c.serveRequest(ctx, header)
 	case kindCancel:
 		c.cancelHandler(header.requestID)
