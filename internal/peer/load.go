@@ -9,7 +9,7 @@ import (
 type Load struct {
 	// Saturation is the recent fraction of the node's CPU slots with work in flight that cannot be postponed.
 	Saturation float64
-	// QueueDelay is how long pushes and searches have recently waited for a slot.
+	// QueueDelay is how long pushes and searches have recently waited for a slot, plus how late a sleeping goroutine has woken.
 	QueueDelay time.Duration
 	// IODelay is the recent median time in which the node's peers answer its probes, or that of a sync if it is longer.
 	IODelay           time.Duration

@@ -30,10 +30,6 @@ const (
 	saturationMargin  = 0.1
 	delayFactor       = 4
 	delayMargin       = 100 * time.Millisecond
-	// minSpeed is the fraction of a core's time below which a node cannot answer in time, whatever work it gives up.
-	minSpeed = 0.2
-	// A measurement of the speed delays other work, so it needs a reason.
-	minProbedSaturation = 0.75
 	// outlierCheckCount consecutive checks must agree before a node becomes an outlier, or stops being one.
 	outlierCheckCount = 4
 	// A node does not become an outlier until it has been ready for warmUpTime, so that a rolling update passes a slow machine.
@@ -72,7 +68,7 @@ type MonitorConfig struct {
 //     lowers its load, so it alternates, and ends up with the share of the work that it can do.
 //   - An outlier is a slow machine: it gets little CPU time, or its link or disk is slow. It is unready, and gets no work that can move.
 //
-// Work never makes an outlier, or a load balancer would move that work from node to node. The verdict rests on probes instead, which
+// Work alone never makes an outlier, or a load balancer would move that work from node to node. The verdict rests on probes instead, which
 // also still show the cause after the work has left.
 type Monitor struct {
 	config MonitorConfig
@@ -84,6 +80,9 @@ type Monitor struct {
 	// Only Run uses the remaining fields.
 	load      Load
 	roundTrip time.Duration
+	// slowdown is the mean inverse of the measured speeds. It last counted toward becoming an outlier at slowdownTime.
+	slowdown     float64
+	slowdownTime time.Time
 	// disagreementCount is the number of consecutive checks that have contradicted load.IsOutlier.
 	disagreementCount int
 	// load.IsOutlier last changed at changeTime, and does not change before holdEnd.
@@ -96,7 +95,7 @@ func NewMonitor(config MonitorConfig) *Monitor {
 	config.Table.mutex.Lock()
 	defer config.Table.mutex.Unlock()
 	config.Table.sendProbe = config.SendProbe
-	return &Monitor{config: config, holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}}
+	return &Monitor{config: config, slowdown: 1, holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}}
 }
 
 // CheckOutlier returns the reason, if any, for which this node is an outlier. It is safe for concurrent use.
@@ -132,8 +131,12 @@ func (m *Monitor) Run(ctx context.Context) error {
 	previousBusyTime, previousSearchTime, _ := m.config.ReadUsage()
 	var checkTime time.Time
 	m.holdEnd = previousTime.Add(warmUpTime)
-	for sequence := 0; wait.Sleep(ctx, sampleInterval); sequence++ {
+	for sequence := 0; ctx.Err() == nil; sequence++ {
+		wakeUpTime := time.Now().Add(sampleInterval)
+		wait.SleepUntil(ctx, wakeUpTime)
 		busyTime, searchTime, queueDelay := m.config.ReadUsage()
+		// Work outside the slots, such as that of the network, waits for a core as long as this goroutine has.
+		queueDelay += min(max(time.Since(wakeUpTime), 0), maxWakeUpDelay)
 		elapsed := time.Since(previousTime)
 		saturation := (busyTime - previousBusyTime).Seconds() / elapsed.Seconds()
 		m.load.Saturation = addToAverage(m.load.Saturation, saturation, elapsed, smoothingTime)
@@ -237,12 +240,7 @@ func (m *Monitor) findSlowness(median Load) error {
 		}
 		return fmt.Errorf("%s takes %s", operation, m.load.IODelay.Round(time.Millisecond))
 	}
-	if m.load.IsBusy && m.load.Saturation >= minProbedSaturation || m.load.IsOutlier {
-		if speed := m.config.MeasureSpeed(); speed < minSpeed {
-			return fmt.Errorf("a task gets only %.0f%% of the time of a core", 100*speed)
-		}
-	}
-	return nil
+	return m.checkSpeed(median)
 }
 
 // mayBeOutlier reports whether enough nodes would remain. Of nodes that became outliers together, those with the least IDs stay so.

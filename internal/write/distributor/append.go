@@ -30,17 +30,22 @@ const (
 )
 
 func (d *Distributor) getReachability(partition ring.Partition) peer.Condition {
-	r, reachableCount, isSuspected := d.config.Rings.Current(), 0, false
+	r, reachableCount, outlierCount, isSuspected := d.config.Rings.Current(), 0, 0, false
 	for _, id := range partition.Replicas {
 		if node, exists := r.GetNode(id); exists && d.config.Client.IsHealthy(node.GetPeer()) {
 			reachableCount++
 			// Otherwise a zone's outage would move each tenant to a partition whose replicas this node has merely not tried yet.
 			isSuspected = isSuspected || d.config.Peers.IsInSuspectedZone(node.GetPeer())
+			if d.config.Peers.GetLoad(node.GetPeer()).IsOutlier {
+				outlierCount++
+			}
 		}
 	}
 	switch {
 	case reachableCount < model.QuorumSize:
 		return peer.Unreachable
+	case reachableCount-outlierCount < model.QuorumSize:
+		return peer.Slow // Each acknowledgement needs a slow machine.
 	case reachableCount < model.ReplicaCount || isSuspected:
 		return peer.Degraded
 	}

@@ -33,3 +33,17 @@ func TestTenantKeepsItsPartitionInAZoneOutage(t *testing.T) {
 	node.mustPush(t, encodeBody([]string{"line"}, "app"))
 	checkEqual(t, preferred.ID, c.getStored()[0].partition)
 }
+
+func TestTenantLeavesAPartitionWhoseQuorumNeedsAnOutlier(t *testing.T) {
+	const outlierReport = 1 << 25
+	for _, outlierCount := range []int{1, 2} {
+		c := startCluster(t, 30)
+		preferred := c.getShard()[0]
+		node := c.nodes[preferred.Replicas[0]]
+		for _, id := range preferred.Replicas[1 : 1+outlierCount] {
+			node.config.Peers.RecordLoad(c.nodes[id].server.GetPeer(), outlierReport)
+		}
+		node.mustPush(t, encodeBody([]string{"line"}, "app"))
+		checkEqual(t, outlierCount == 1, preferred.ID == c.getStored()[0].partition)
+	}
+}

@@ -1,0 +1,48 @@
+package peer
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// minSpeed is the fraction of a core's time below which a node cannot answer in time, whatever work it gives up.
+	minSpeed = 0.2
+	// A node below minDelayedSpeed is slow too, but only once its delays exceed delayFactor times the median by slowDelayMargin.
+	// A push waits several times on each node, so that margin is where the slowest 1% begin to take 250 ms.
+	minDelayedSpeed = 0.7
+	slowDelayMargin = 15 * time.Millisecond
+	// Such a node has recovered at minRecoveredSpeed.
+	minRecoveredSpeed = 0.85
+	// One measurement of the speed can fit between two pauses, so the monitor averages them. A wrong return to work delays pushes, so
+	// an outlier's average covers more of them.
+	speedSmoothingTime        = 3 * time.Second
+	outlierSpeedSmoothingTime = 15 * time.Second
+	// A measurement of the speed delays other work, so it needs a reason.
+	minProbedSaturation = 0.75
+	// maxWakeUpDelay keeps one long pause from counting as a lasting delay.
+	maxWakeUpDelay = 250 * time.Millisecond
+)
+
+// checkSpeed returns an error if the node gets too little CPU time.
+func (m *Monitor) checkSpeed(median Load) error {
+	isDelayed := m.load.QueueDelay+m.roundTrip > delayFactor*(median.QueueDelay+median.IODelay)+slowDelayMargin
+	speed, smoothingTime := 1.0, speedSmoothingTime
+	if isDelayed || m.load.IsOutlier || m.load.IsBusy && m.load.Saturation >= minProbedSaturation {
+		speed = m.config.MeasureSpeed()
+	}
+	if m.load.IsOutlier {
+		smoothingTime = outlierSpeedSmoothingTime
+	}
+	m.slowdown = addToAverage(m.slowdown, 1/max(speed, minSpeed), checkInterval, smoothingTime)
+	isSlow := isDelayed && m.slowdown > 1/minDelayedSpeed
+	if isSlow && speed >= minSpeed && !m.load.IsOutlier {
+		m.slowdownTime = time.Now()
+	}
+	// The delays of an outlier end when its work has left. Its peers may be as slow, so it takes work again after maxOutlierTime.
+	isStillSlow := m.load.IsOutlier && time.Since(m.slowdownTime) < maxOutlierTime && m.slowdown > 1/minRecoveredSpeed
+	if speed < minSpeed || isSlow || isStillSlow {
+		return fmt.Errorf("a task gets only %.0f%% of the time of a core", 100*min(speed, 1/m.slowdown))
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+package peer
+
+import (
+	"testing"
+	"time"
+)
+
+func TestNodeAtHalfSpeedIsAnOutlierOnlyAfterLongQueues(t *testing.T) {
+	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
+		withoutQueues := machine{saturation: 0.4, speed: 0.5}
+		c.setMachines(withoutQueues, 0)
+		c.requireOutliersAfter(time.Minute)
+		c.setMachines(machine{saturation: 0.5, speed: 0.5, queueDelay: 50 * time.Millisecond}, 0)
+		c.requireOutliersAfter(5*time.Second, 0)
+		c.setMachines(withoutQueues, 0)
+		c.requireOutliersAfter(maxOutlierTime/2, 0)
+		c.requireOutliersAfter(maxOutlierTime)
+	})
+}
+
+func TestEquallySlowMachinesWithEqualQueuesAreNoOutliers(t *testing.T) {
+	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
+		c.setMachines(machine{saturation: 1, speed: 0.5, queueDelay: time.Second, delay: time.Millisecond}, 0, 1, 2)
+		c.requireOutliersAfter(time.Minute)
+	})
+}
