@@ -1,7 +1,6 @@
 package push
 
 import (
-	"slices"
 	"time"
 
 	"ringlog/internal/model"
@@ -20,13 +19,12 @@ import (
 func (b *builder) assignDocumentOrigins(request *Request, contentHash uint64) {
 	hasSequence := hasFractionalSequence(b.runs)
 	for _, run := range b.runs {
-		hasNanosecondClock := slices.ContainsFunc(run.Entries, func(entry model.Entry) bool {
-			return hasFraction(entry.Timestamp, time.Microsecond)
-		})
 		for index := range run.Entries {
 			entry := &run.Entries[index]
+			// An index mixes sources, so the precision of one document proves nothing about the clock of another.
+			hasNanoseconds := hasFraction(entry.Timestamp, time.Microsecond)
 			switch {
-			case hasDocumentID(entry.Metadata), hasNanosecondClock && !isTimestampShared(run.Entries, index):
+			case hasDocumentID(entry.Metadata), hasNanoseconds && !isTimestampShared(run.Entries, index):
 			case hasSequence:
 				if contentHash == 0 {
 					contentHash = b.hashContent(0)

@@ -26,14 +26,17 @@ func TestDocumentsWithoutAnIDAreMergedOnlyIfTheirTimestampsProveAResend(t *testi
 		first, second []time.Duration
 		expectedCount int
 	}{
-		"equal seconds":            {[]time.Duration{0, second}, []time.Duration{0, second}, 4},
-		"one millisecond":          {[]time.Duration{milli, milli}, []time.Duration{milli, milli}, 4},
-		"one microsecond":          {[]time.Duration{micro}, []time.Duration{micro}, 2},
-		"a read in two requests":   {[]time.Duration{micro, 2 * micro}, []time.Duration{2 * micro, 3 * micro}, 4},
-		"a shared nanosecond":      {[]time.Duration{1, 1}, []time.Duration{1, 1}, 4},
-		"resent milliseconds":      {[]time.Duration{milli, milli, 2 * milli}, []time.Duration{milli, milli, 2 * milli}, 3},
-		"rebatched nanoseconds":    {[]time.Duration{1, micro}, []time.Duration{1, micro, micro + 1}, 3},
-		"resent shared nanosecond": {[]time.Duration{1, 1, 2}, []time.Duration{1, 1, 2}, 3},
+		"equal seconds":                {[]time.Duration{0, second}, []time.Duration{0, second}, 4},
+		"one millisecond":              {[]time.Duration{milli, milli}, []time.Duration{milli, milli}, 4},
+		"one microsecond":              {[]time.Duration{micro}, []time.Duration{micro}, 2},
+		"a read in two requests":       {[]time.Duration{micro, 2 * micro}, []time.Duration{2 * micro, 3 * micro}, 4},
+		"a shared nanosecond":          {[]time.Duration{1, 1}, []time.Duration{1, 1}, 4},
+		"resent milliseconds":          {[]time.Duration{milli, milli, 2 * milli}, []time.Duration{milli, milli, 2 * milli}, 3},
+		"rebatched nanoseconds":        {[]time.Duration{1, 2}, []time.Duration{1, 2, 3}, 3},
+		"a second beside a nanosecond": {[]time.Duration{0, 1}, []time.Duration{0, 2}, 4},
+		"a microsecond beside one":     {[]time.Duration{micro, micro + 1}, []time.Duration{micro, micro + 2}, 4},
+		"resent mixed precisions":      {[]time.Duration{0, 1, micro}, []time.Duration{0, 1, micro}, 3},
+		"resent shared nanosecond":     {[]time.Duration{1, 1, 2}, []time.Duration{1, 1, 2}, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			first := newBulkRequest(t, test.first...)
