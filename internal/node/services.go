@@ -313,7 +313,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.ruler = n.newRuler(s)
 	s.committer, s.audit = s.newCommitter(), s.newAuditLog()
 	s.oidc = oidcauth.New(n.config.OIDC, oidcauth.Dependencies{
-		GetTime: s.clock.Now, GetLifecycle: s.tenants.GetLifecycle, Logger: s.logger, Registerer: n.registry,
+		GetTime: s.clock.Now, GetOwnershipStart: s.tenants.GetOwnershipStart, Logger: s.logger, Registerer: n.registry,
 	})
 	s.queries = &control.Registry{NodeID: s.identity.ID, GetLimits: s.tenants.GetLimits, Logger: s.logger, SlowThreshold: n.config.SlowQueryThreshold}
 	s.gate = admission.NewGate(func(tenantID string) int { return s.tenants.GetLimits(tenantID).Query.MaxConcurrentCount }, n.registry)

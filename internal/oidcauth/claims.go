@@ -2,12 +2,14 @@ package oidcauth
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
@@ -15,6 +17,9 @@ import (
 
 // maxActorBytes is the limit of OpenID Connect on the claim sub.
 const maxActorBytes = 255
+
+// allStreamsSelector is the element of the selector claim that permits the whole tenant.
+const allStreamsSelector = "*"
 
 // listStrings returns the elements of a claim that is a string or an array of strings, and otherwise nil.
 func listStrings(claim any) (texts []string) {
@@ -35,7 +40,10 @@ func listStrings(claim any) (texts []string) {
 // applyClaims fills token from a token whose signature, issuer and audience are right.
 func (v *Verifier) applyClaims(signed *oidc.IDToken, token *verifiedToken) error {
 	var claims map[string]any
-	if err := signed.Claims(&claims); err != nil {
+	var times struct {
+		NotBefore json.Number `json:"nbf"`
+	}
+	if err := cmp.Or(signed.Claims(&claims), signed.Claims(&times)); err != nil {
 		return newInvalidTokenError("%.300s", err)
 	}
 	// A tenant.Token without Expires would be valid forever.
@@ -43,9 +51,9 @@ func (v *Verifier) applyClaims(signed *oidc.IDToken, token *verifiedToken) error
 		return newInvalidTokenError("it has no claim exp")
 	}
 	token.Created, token.Expires = signed.IssuedAt.UTC(), signed.Expiry.UTC()
-	if seconds, isSet := claims["nbf"].(float64); isSet {
-		token.notBefore = time.Unix(int64(seconds), 0).UTC()
-	}
+	// With an iat in the future, a token would outlast the deletion of its tenant.
+	seconds, _ := times.NotBefore.Float64() // It is 0 without the claim.
+	token.notBefore = time.Unix(max(int64(seconds), signed.IssuedAt.Unix()), 0).UTC()
 	newClaimError := func(key, expected string) error {
 		return status.Errorf(status.PermissionDenied, "the token's claim %s must be %s", v.getClaimName(key), expected)
 	}
@@ -79,18 +87,20 @@ func (v *Verifier) applyClaims(signed *oidc.IDToken, token *verifiedToken) error
 		return newClaimError(scopesClaim, "a list with any of read, write, rules, delete and tokens")
 	}
 
-	// An empty claim may be that of a user without a team, and a distributed one is not in the token. Neither may read
-	// all streams.
-	distributed, _ := claims["_claim_names"].(map[string]any)
+	// Providers omit the claim of an attribute that is not set, so the absence must not permit any stream. No selector
+	// limits a push, so an agent needs none.
 	claim, isSet := claims[v.getClaimName(selectorClaim)]
-	if isSet || distributed[v.getClaimName(selectorClaim)] != nil {
-		if token.Selectors = listStrings(claim); len(token.Selectors) == 0 {
-			return newClaimError(selectorClaim, "absent, a selector, or an array of at least one selector")
-		}
-		if err := token.Selectors.Validate(); err != nil {
-			return status.Errorf(status.PermissionDenied, "the token's claim %s: %s", v.getClaimName(selectorClaim),
-				err)
-		}
+	selectors := labelpolicy.Policy(listStrings(claim))
+	isAgent := slices.Equal(token.Scopes, []tenant.Scope{tenant.ScopeWrite})
+	if !isSet && isAgent || slices.Contains(selectors, allStreamsSelector) {
+		return nil
 	}
+	if len(selectors) == 0 {
+		return newClaimError(selectorClaim, `"*" for all streams, a selector, or an array of at least one selector`)
+	}
+	if err := selectors.Validate(); err != nil {
+		return status.Errorf(status.PermissionDenied, "the token's claim %s: %s", v.getClaimName(selectorClaim), err)
+	}
+	token.Selectors = selectors
 	return nil
 }

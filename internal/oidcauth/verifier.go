@@ -47,10 +47,10 @@ var signatureAlgorithms = []jose.SignatureAlgorithm{
 type Dependencies struct {
 	// GetTime returns the cluster's corrected time.
 	GetTime func() time.Time
-	// GetLifecycle is tenant.Registry.GetLifecycle.
-	GetLifecycle func(tenantID string) tenant.Lifecycle
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// GetOwnershipStart is tenant.Registry.GetOwnershipStart.
+	GetOwnershipStart func(tenantID string) time.Time
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Verifier verifies tokens while Run is running. It is safe for concurrent use.
@@ -145,13 +145,14 @@ func newInvalidTokenError(format string, arguments ...any) error {
 const maxClockSkew = time.Minute
 
 func (v *Verifier) checkValidNow(token verifiedToken) error {
-	if !token.notBefore.IsZero() && v.GetTime().Add(maxClockSkew).Before(token.notBefore) {
+	if v.GetTime().Add(maxClockSkew).Before(token.notBefore) {
 		return newInvalidTokenError("it is not valid before %s", token.notBefore.Format(time.RFC3339))
 	}
 	// The deletion of a tenant revokes its stored tokens, so that none reads the data of the next owner of its ID.
-	lifecycle := v.GetLifecycle(token.Tenant)
-	if lifecycle.GetTenantDeletionID() != "" && !token.Created.After(lifecycle.DeleteRequests[0].Created) {
-		return newInvalidTokenError("its claim iat does not follow the deletion of tenant %q", token.Tenant)
+	// The provider knows of no deletion, and may have issued tokens to the previous owner until the resumption.
+	if start := v.GetOwnershipStart(token.Tenant); !start.IsZero() && !token.Created.After(start) {
+		return newInvalidTokenError("its claim iat does not follow the deletion or resumption of tenant %q at %s",
+			token.Tenant, start.Format(time.RFC3339))
 	}
 	return token.CheckValid(v.GetTime)
 }

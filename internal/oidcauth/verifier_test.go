@@ -22,7 +22,6 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"ringlog/internal/labelpolicy"
-	"ringlog/internal/model"
 	"ringlog/internal/require"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
@@ -44,7 +43,7 @@ func newKey(id string) jose.JSONWebKey {
 func signToken(key jose.JSONWebKey, changes claimMap) string {
 	claims := claimMap{
 		"iss": testIssuer, "aud": "web", "sub": "u1", "iat": time.Now().Unix(), "exp": time.Now().Add(time.Hour).Unix(),
-		"ringlog_tenant": "acme", "ringlog_scopes": "read",
+		"ringlog_tenant": "acme", "ringlog_scopes": "read", "ringlog_selector": "*",
 	}
 	maps.Copy(claims, changes)
 	maps.DeleteFunc(claims, func(_ string, value any) bool { _, isAbsent := value.(absent); return isAbsent })
@@ -57,7 +56,7 @@ func signToken(key jose.JSONWebKey, changes claimMap) string {
 // testProvider is the HTTP transport of its Verifier.
 type testProvider struct {
 	*Verifier
-	lifecycle tenant.Lifecycle
+	ownershipStart time.Time
 
 	mutex       sync.Mutex
 	keys        []jose.JSONWebKey
@@ -101,9 +100,9 @@ func startProvider(t testing.TB, claimNames map[string]string, isHung bool, keys
 	p.Verifier = New(
 		Config{Issuer: testIssuer, ClientID: "web", Audiences: []string{"agents"}, ClaimNames: claimNames},
 		Dependencies{
-			GetTime:      time.Now,
-			GetLifecycle: func(string) tenant.Lifecycle { return p.lifecycle },
-			Logger:       slog.New(slog.DiscardHandler),
+			GetTime:           time.Now,
+			GetOwnershipStart: func(string) time.Time { return p.ownershipStart },
+			Logger:            slog.New(slog.DiscardHandler),
 		},
 	)
 	p.client.Transport = p
@@ -145,6 +144,25 @@ func TestClaimsBecomeAToken(t *testing.T) {
 	})
 }
 
+// Providers omit the claim of an attribute that is not set, as for a user who has no team yet.
+func TestOnlyAnExplicitClaimPermitsAllStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key := newKey("a")
+		p := startProvider(t, nil, false, key)
+		for _, scopes := range []string{"read", "rules", "delete", "tokens", "write read"} {
+			claims := claimMap{"ringlog_scopes": scopes, "ringlog_selector": absent{}}
+			p.requireResult(t, signToken(key, claims), "403 the token's claim ringlog_selector")
+		}
+		for _, claims := range []claimMap{
+			{"ringlog_scopes": "write", "ringlog_selector": absent{}},
+			{"ringlog_selector": "*"},
+			{"ringlog_selector": []string{`{team="red"}`, "*"}},
+		} {
+			require.Equal(t, nil, p.requireResult(t, signToken(key, claims), "").Selectors)
+		}
+	})
+}
+
 func TestBadTokensAreRefusedWithTheirCause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key := newKey("a")
@@ -160,11 +178,14 @@ func TestBadTokensAreRefusedWithTheirCause(t *testing.T) {
 			{"exp", absent{}, "401 invalid token: it has no claim exp"},
 			{"exp", 0, "401 token oidc:u1 expired"},
 			{"nbf", time.Now().Add(time.Hour).Unix(), "401 invalid token: it is not valid before"},
+			{"nbf", fmt.Sprint(time.Now().Add(time.Hour).Unix()), "401 invalid token: it is not valid before"},
+			{"iat", time.Now().Add(time.Hour).Unix(), "401 invalid token: it is not valid before"},
 			{"sub", absent{}, "403 the token's claim email"},
 			{"ringlog_tenant", absent{}, "403 the token's claim ringlog_tenant must be one tenant ID"},
 			{"ringlog_tenant", []string{"acme", "other"}, "one tenant ID"},
 			{"ringlog_tenant", "../acme", "one tenant ID"},
 			{"ringlog_scopes", "operator", "403 the token's claim ringlog_scopes"},
+			{"ringlog_selector", absent{}, `403 the token's claim ringlog_selector must be "*"`},
 			{"ringlog_selector", "", "403 the token's claim ringlog_selector"},
 			{"ringlog_selector", nil, "at least one selector"},
 			{"ringlog_selector", []string{}, "at least one selector"},
@@ -176,6 +197,7 @@ func TestBadTokensAreRefusedWithTheirCause(t *testing.T) {
 		}
 		p.requireResult(t, signToken(key, claimMap{
 			"_claim_names": claimMap{"ringlog_selector": "s"}, "_claim_sources": claimMap{"s": claimMap{}},
+			"ringlog_selector": absent{},
 		}), "at least one selector")
 		p.requireResult(t, signToken(newKey("a"), nil), "401 invalid token: failed to verify signature")
 		p.requireResult(t, signToken(newKey(""), nil), "401 invalid token: failed to verify signature")
@@ -207,9 +229,7 @@ func TestCachedTokenEndsWithItsExpiryItsKeyOrItsTenant(t *testing.T) {
 		p.requireResult(t, old, "no key with the ID")
 		p.requireResult(t, rotated, "")
 
-		p.lifecycle.DeleteRequests = []tenant.DeleteRequest{
-			{ID: "d", Query: model.AllStreamsQuery, Created: time.Now()},
-		}
+		p.ownershipStart = time.Now()
 		p.requireResult(t, rotated, "does not follow the deletion")
 		time.Sleep(time.Second)
 		later := signToken(second, nil)

@@ -57,6 +57,21 @@ func (r *Registry) GetLifecycle(tenant string) Lifecycle {
 	return r.content.Load().getLifecycle(tenant)
 }
 
+// GetOwnershipStart returns, as last read, when tenant was resumed after its last deletion, or else the time of that
+// deletion. It returns the zero time if tenant was never deleted.
+func (r *Registry) GetOwnershipStart(tenant string) time.Time {
+	content := r.content.Load()
+	lifecycle := content.getLifecycle(tenant)
+	if lifecycle.GetTenantDeletionID() == "" {
+		return time.Time{}
+	}
+	start := lifecycle.DeleteRequests[0].Created.UnixNano()
+	for _, deletion := range content.listPreviousOwnerDeletions(tenant) {
+		start = max(start, deletion.TimeRange.Max-int64(futureTimestampBound))
+	}
+	return time.Unix(0, start).UTC()
+}
+
 // CheckActive returns status.PermissionDenied if tenant is suspended or deleted.
 func (r *Registry) CheckActive(tenant string) error { return r.content.Load().checkActive(tenant) }
 

@@ -88,7 +88,9 @@ func TestDeletedTenantIsRefusedUntilItIsErasedAndResumed(t *testing.T) {
 	requireError(t, store.DeleteTenant(ctx, "acme", requestTime, false), status.Conflict, "--confirm")
 	requireNoError(t, store.CheckActive("acme"))
 
+	checkEqual(t, time.Time{}, store.GetOwnershipStart("acme"))
 	requireNoError(t, store.DeleteTenant(ctx, "acme", requestTime, true))
+	checkEqual(t, requestTime.UTC(), store.GetOwnershipStart("acme"))
 	requireNoError(t, store.SuspendTenant(ctx, "acme"))
 	requireError(t, store.CheckActive("acme"), status.PermissionDenied, "is deleted")
 	_, err = store.VerifyToken(ctx, credential)
@@ -102,6 +104,7 @@ func TestDeletedTenantIsRefusedUntilItIsErasedAndResumed(t *testing.T) {
 	requireNoError(t, store.RemoveExpiredRequests(ctx, "acme", requestTime.AddDate(1, 0, 0)))
 	requireNoError(t, store.ResumeTenant(ctx, "acme", requestTime.Add(time.Minute)))
 	requireNoError(t, store.CheckActive("acme"))
+	checkEqual(t, requestTime.Add(time.Minute).UTC(), store.GetOwnershipStart("acme"))
 	deletions := store.GetDeletions("acme", getRequestTime)
 	checkEqual(t, 2, len(deletions))
 	checkEqual(t, requestTime.UnixNano(), deletions[0].TimeRange.Max)
