@@ -42,7 +42,7 @@ func TestSlicesKeepEachResentLineOnceThroughACrashAndADeletion(t *testing.T) {
 	}
 	countSpareSlices := func() (count int) {
 		for _, object := range require.Value(require.Value(manifests.ReadManifest(t.Context(), tenant.name)).ListObjects(t.Context(), model.AllTime)) {
-			if object.IsSpare && !object.HasOnlyLaterCopies {
+			if object.IsSpare {
 				count++
 			}
 		}

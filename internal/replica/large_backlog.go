@@ -4,15 +4,12 @@ package replica
 // returns false if uploads are failing, since those sizes then say nothing about the load.
 func (r *Replica) AddLargeBacklogs(backlogBytes map[string]int64) (isValid bool) {
 	now := r.environment.Now()
-	if r.flusher.summarize(now).IsFailing || r.largePublisher.summarize(now).IsFailing {
+	if failingTenants, _ := r.summarizeSlices(now); len(failingTenants) > 0 || r.flusher.summarize(now).IsFailing || r.largePublisher.summarize(now).IsFailing {
 		return false
 	}
-	for tenant, records := range r.tenantRecords {
-		if !records[len(records)-1].isLarge {
-			continue
-		}
+	for tenant := range r.largeRecordCounts {
 		var rawBytes int64
-		for _, record := range records {
+		for _, record := range r.tenantRecords[tenant] {
 			if record.isLarge && record.futureLead <= largeFlushAge {
 				rawBytes += int64(record.RawBytes)
 			}

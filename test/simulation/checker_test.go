@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -272,28 +273,40 @@ func (w *world) openObjects(tenant string, selectObjects func([]catalog.Object) 
 	return sources
 }
 
-const spareObjectEvent = "a manifest has a spare object"
+const (
+	spareObjectEvent = "a manifest has a spare object"
+	laterCopiesEvent = "a spare object has only later copies"
+)
 
 // checkHolders checks I14: each entry of a spare object is also in an object that is not spare, unless it is expired or deleted.
+// That copy is not later than one in an object with HasOnlyLaterCopies (T11).
 func (w *world) checkHolders(tenant string, objects []catalog.Object) {
 	holders := catalog.OmitSpareObjects(objects)
 	if len(holders) == len(objects) {
 		return
 	}
 	w.countEvent(spareObjectEvent)
-	isHeld := map[*entry]bool{}
-	for _, e := range w.listObjectEntries(tenant, holders) {
-		isHeld[e] = true
-	}
-	for _, e := range w.listObjectEntries(tenant, objects) {
-		if !isHeld[e] && !w.isExpired(e) {
-			w.fail("only a spare object of tenant %s has entry %d", tenant, e.index)
+	heldArrivals := w.readFirstArrivals(tenant, holders)
+	for _, object := range objects {
+		if !object.IsSpare {
+			continue
+		}
+		if object.HasOnlyLaterCopies {
+			w.countEvent(laterCopiesEvent)
+		}
+		arrivals := w.readFirstArrivals(tenant, []catalog.Object{object})
+		for _, index := range slices.Sorted(maps.Keys(arrivals)) {
+			heldArrival, isHeld := heldArrivals[index]
+			if (!isHeld || object.HasOnlyLaterCopies && arrivals[index] < heldArrival) && !w.isExpired(w.entries[index]) {
+				w.fail("only a spare object of tenant %s has entry %d, or its first copy", tenant, index)
+			}
 		}
 	}
 }
 
-// listObjectEntries returns the entries that queries find in the readable ones of objects.
-func (w *world) listObjectEntries(tenant string, objects []catalog.Object) (entries []*entry) {
+// readFirstArrivals returns the first arrival of each entry that queries find in the readable ones of objects, by its index.
+func (w *world) readFirstArrivals(tenant string, objects []catalog.Object) map[uint32]int64 {
+	arrivals := map[uint32]int64{}
 	for _, object := range objects {
 		source, err := w.openSection(object.Key(), object.Section)
 		if err != nil {
@@ -302,12 +315,15 @@ func (w *world) listObjectEntries(tenant string, objects []catalog.Object) (entr
 		merged := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime, Exclusions: w.getExpiries(tenant)})
 		for merged.Next() {
 			for _, stored := range merged.Run().Entries {
-				entries = append(entries, w.entries[binary.LittleEndian.Uint32(stored.Line)])
+				index := binary.LittleEndian.Uint32(stored.Line)
+				if known, isKnown := arrivals[index]; !isKnown || stored.Arrival < known {
+					arrivals[index] = stored.Arrival
+				}
 			}
 		}
 		merged.Close()
 	}
-	return entries
+	return arrivals
 }
 
 // checkDisjointness checks I13: the checked objects of a manifest share no entry.

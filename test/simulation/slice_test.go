@@ -104,7 +104,7 @@ func configureSlices(w *world) {
 
 func TestRandomFaultsWithSlices(t *testing.T) {
 	t.Parallel()
-	eventCounts := map[string]int{sliceEvent: 0, failedSliceEvent: 0, spareObjectEvent: 0}
+	eventCounts := map[string]int{sliceEvent: 0, failedSliceEvent: 0, spareObjectEvent: 0, laterCopiesEvent: 0}
 	for index := range max(*seedCount/5, 4) {
 		seed, configure := *firstSeed+index, configureSlices
 		var workloads []func(*faultInjector) func()

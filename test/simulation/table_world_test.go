@@ -280,7 +280,7 @@ func (n *tableNode) writeSlice(ctx context.Context, slice *table.Slice, copies [
 			return err
 		}
 		w.countEvent([]string{"a checked object is written", "a spare object is written", "an unchecked object is written"}[kind])
-		slice.AddObject(object, w.computeRows(selected))
+		slice.AddObject(object, w.computeRows(selected), model.AllTime)
 	}
 	return nil
 }

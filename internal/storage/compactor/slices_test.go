@@ -96,7 +96,7 @@ func TestSliceWithEarlierCopiesStaysVisibleToSearchesAfterAMerge(t *testing.T) {
 	runWithSliceNode(t, func(t *testing.T, n *sliceNode) {
 		original := n.newRecord(push{largeTenant, 2, 2, time.Second})
 		requireNoError(t, n.publishSlice(newAttempt(original, time.Now())))
-		n.publishInRounds(newAttempt(original, time.Now()))
+		requireNoError(t, n.publishSlice(newAttempt(original, time.Now().Add(time.Second))))
 		require.Equal(t, true, n.listSpareObjects(largeTenant)[0].HasOnlyLaterCopies)
 		requireNoError(t, n.publishSlice(original))
 		time.Sleep(4 * time.Hour)
@@ -127,6 +127,15 @@ func TestSliceInTheRangeOfALostObjectReadsNoOtherObject(t *testing.T) {
 		})
 		requireNoError(t, n.publishSlice(lost, kept))
 		require.Equal(t, expected, readIngestedBytes())
+	})
+}
+
+func TestSliceWithCopiesOfARoundStaysVisibleToSearches(t *testing.T) {
+	runWithSliceNode(t, func(t *testing.T, n *sliceNode) {
+		original := n.newRecord(push{largeTenant, 2, 2, time.Second})
+		n.publishInRounds(newAttempt(original, time.Now()))
+		requireNoError(t, n.publishSlice(original))
+		require.Equal(t, false, n.listSpareObjects(largeTenant)[0].HasOnlyLaterCopies)
 	})
 }
 

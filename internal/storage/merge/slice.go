@@ -50,8 +50,9 @@ type sliceWriter struct {
 	// entries holds the distinct entries in the order of a merge. rows is parallel to it.
 	entries []sortedEntry
 	rows    []table.Row
-	// objectRows is parallel to output.Objects.
-	objectRows [][]table.Row
+	// objectRows and objectArrivals are parallel to output.Objects.
+	objectRows     [][]table.Row
+	objectArrivals []model.TimeRange
 }
 
 // writeSlice uploads the objects of m.slice, and adds them to it.
@@ -102,7 +103,7 @@ func (m *localMerge) writeSlice(ctx context.Context) error {
 	}
 	for index, object := range m.output.Objects {
 		object.IsSealed = isFinishedSpareObject(&object)
-		m.slice.AddObject(object, w.objectRows[index])
+		m.slice.AddObject(object, w.objectRows[index], w.objectArrivals[index])
 	}
 	m.output.DuplicateCount = sorter.duplicateCount
 	return nil
@@ -140,6 +141,7 @@ func (w *sliceWriter) writeObject(ctx context.Context, template catalog.Object, 
 	writer := block.NewObjectWriter(w.buffer, w.budget.GetWriterOptions(template.IsDense))
 	writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
 	rows, firstArrival := make([]table.Row, 0, len(indexes)), int64(math.MaxInt64)
+	arrivals := model.EmptyTimeRange
 	var run model.Run
 	for len(indexes) > 0 && (len(rows) == 0 || writer.Size() < w.budget.ObjectBytes && !writer.IsIndexFull()) {
 		stream := w.entries[indexes[0]].stream
@@ -147,6 +149,7 @@ func (w *sliceWriter) writeObject(ctx context.Context, template catalog.Object, 
 		for size := 0; size < sortedRunBytes && len(indexes) > 0 && w.entries[indexes[0]].stream == stream; indexes = indexes[1:] {
 			entry := &w.sorter.entries[w.entries[indexes[0]].index]
 			run.Entries, rows = append(run.Entries, *entry), append(rows, w.rows[indexes[0]])
+			arrivals = arrivals.Union(model.TimeRange{Min: entry.Arrival, Max: entry.Arrival})
 			firstArrival, size = min(firstArrival, entry.GetLastArrival()), size+sortedEntryBytes+len(entry.Line)+len(entry.Metadata)
 		}
 		if err := cmp.Or(writer.WriteRun(run), w.memory.reserveLabels(w.sorter.keyBytes+writer.GetLabelBytes()), w.slot.Checkpoint(ctx)); err != nil {
@@ -154,7 +157,7 @@ func (w *sliceWriter) writeObject(ctx context.Context, template catalog.Object, 
 		}
 	}
 	template.IsPublishedOnTime = w.isOnTime(firstArrival)
-	w.objectRows = append(w.objectRows, rows)
+	w.objectRows, w.objectArrivals = append(w.objectRows, rows), append(w.objectArrivals, arrivals)
 	w.buffer, err = w.uploadObject(ctx, writer, template)
 	return indexes, err
 }

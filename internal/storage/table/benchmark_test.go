@@ -163,7 +163,7 @@ func runBurst(b *testing.B, load *burst, rangeCount int) {
 					}
 					described := slice.NewObject()
 					describeRows(&described, rows[start:end], kinds[start])
-					if slice.AddObject(described, rows[start:end]); described.IsSpare {
+					if slice.AddObject(described, rows[start:end], model.AllTime); described.IsSpare {
 						copyCount.Add(int64(end - start))
 					}
 				}

@@ -139,7 +139,7 @@ func (c *testCluster) publishRun(run model.Run) (kindCounts [3]int) {
 			data, _, err := writer.Finish()
 			require.NoError(c.t, err)
 			require.NoError(c.t, c.bucket.Put(ctx, object.Key(), data))
-			slice.AddObject(object, hasher.AppendRows(nil, part))
+			slice.AddObject(object, hasher.AppendRows(nil, part), model.AllTime)
 		}
 		return nil
 	}))

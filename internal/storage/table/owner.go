@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/model"
 	"ringlog/internal/recovery"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
@@ -36,6 +38,8 @@ type commitRequest struct {
 	SliceID uint64           `cbor:"2,keyasint"`
 	Source  catalog.Source   `cbor:"3,keyasint"`
 	Objects []catalog.Object `cbor:"4,keyasint"`
+	// Arrivals is parallel to Objects.
+	Arrivals []model.TimeRange `cbor:"5,keyasint"`
 }
 
 type commitReply struct {
@@ -56,8 +60,8 @@ type queuedSlice struct {
 }
 
 func (s *Service) serveCommit(ctx context.Context, request *commitRequest) (commitReply, error) {
-	if len(request.Objects) == 0 || len(request.Source.IDs) == 0 {
-		return commitReply{}, status.Errorf(status.InvalidArgument, "slice %d has no object or no record", request.SliceID)
+	if len(request.Objects) == 0 || len(request.Arrivals) != len(request.Objects) || len(request.Source.IDs) == 0 {
+		return commitReply{}, status.Errorf(status.InvalidArgument, "slice %d has no object or no record, or lacks arrivals", request.SliceID)
 	}
 	own := &queuedSlice{commitRequest: request, arrivalTime: s.environment.MonotonicNow(), wake: func() {}}
 	s.updateTenant(request.Tenant, func(state *tenantState) { state.queue = append(state.queue, own) })
@@ -221,15 +225,16 @@ func (s *Service) commitSlices(ctx context.Context, transaction *catalog.Transac
 	return s.config.CommitChange(ctx, transaction, change)
 }
 
-// validateGroup returns the verdict of the tables about each slice of group, on the root named.
+// validateGroup returns the verdict of the tables about each slice of group, on the root named. It sets
+// catalog.Object.HasOnlyLaterCopies for that root.
 func (s *Service) validateGroup(ctx context.Context, tenant string, named *namedRoot, group []*queuedSlice) ([]verdict, error) {
 	request := &validationRequest{Root: named.delta.Name, Slices: make([]sliceObjects, len(group))}
 	for index, member := range group {
 		described := &request.Slices[index]
 		described.SliceID = member.SliceID
-		for _, added := range member.Objects {
+		for position, added := range member.Objects {
 			if added.IsChecked {
-				described.Checked = append(described.Checked, newObject(&added))
+				described.Checked = append(described.Checked, newSliceObject(&added, member.Arrivals[position]))
 			} else if added.IsSpare {
 				described.Spare = append(described.Spare, newObject(&added))
 			}
@@ -241,6 +246,16 @@ func (s *Service) validateGroup(ctx context.Context, tenant string, named *named
 	})
 	if err != nil {
 		return nil, err
+	}
+	for index, member := range group {
+		holderArrivalEnd := int64(math.MinInt64)
+		for _, rangeFindings := range findings {
+			holderArrivalEnd = max(holderArrivalEnd, rangeFindings[index].HolderArrivalEnd)
+		}
+		for position := range member.Objects {
+			added := &member.Objects[position]
+			added.HasOnlyLaterCopies = added.IsSpare && member.Arrivals[position].Min >= holderArrivalEnd
+		}
 	}
 	return decideVerdicts(findings, len(group)), nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -19,10 +20,18 @@ type object struct {
 	ID           catalog.ObjectID
 	Section      model.Section
 	PlacementKey uint64
+	// ArrivalEnd exceeds the model.Entry.Arrival of each entry. It is 0 unless the table has seen the object's slice.
+	ArrivalEnd int64
 }
 
 func newObject(listed *catalog.Object) object {
 	return object{ID: listed.ID, Section: listed.Section, PlacementKey: listed.GetPlacementKey()}
+}
+
+func newSliceObject(uploaded *catalog.Object, arrivals model.TimeRange) object {
+	described := newObject(uploaded)
+	described.ArrivalEnd = min(arrivals.Max, math.MaxInt64-1) + 1
+	return described
 }
 
 func (o *object) getKey() string { return (&catalog.Object{ID: o.ID, Section: o.Section}).Key() }

@@ -154,7 +154,7 @@ func TestSliceWithWrongRowsIsRefused(t *testing.T) {
 		rows, object := new(Hasher).AppendRows(nil, newRun(0, 10)), slice.NewObject()
 		_, err := slice.ClaimRows(ctx, rows)
 		object.Section.EntryCount, object.IsChecked = 10, true
-		slice.AddObject(object, rows[1:])
+		slice.AddObject(object, rows[1:], model.AllTime)
 		return err
 	})
 	require.ErrorContains(t, err, "9 rows for 10 entries")

@@ -47,7 +47,8 @@ type Slice struct {
 	// rows and kinds are the argument and the result of ClaimRows.
 	rows  []Row
 	kinds []Kind
-	// objectRows is parallel to objects.
+	// objectRows and arrivals are parallel to objects.
+	arrivals   []model.TimeRange
 	objects    []catalog.Object
 	objectRows [][]Row
 }
@@ -119,7 +120,7 @@ func (s *Service) retryUntilFailover(ctx context.Context, call func(context.Cont
 // ClaimRows returns the kind of each of rows, which are those of all entries of the slice, without duplicates. It retains
 // rows, and discards the objects of an earlier call. The caller must not hold a CPU slot.
 func (l *Slice) ClaimRows(ctx context.Context, rows []Row) (_ []Kind, err error) {
-	l.rows, l.objects, l.objectRows = rows, nil, nil
+	l.rows, l.objects, l.objectRows, l.arrivals = rows, nil, nil, nil
 	if l.kinds, err = l.claimRows(ctx); err == nil {
 		l.service.metrics.uncheckedRows.Add(float64(countUnchecked(l.kinds)))
 	}
@@ -166,8 +167,9 @@ func (l *Slice) claimRows(ctx context.Context) ([]Kind, error) {
 func (l *Slice) NewObject() catalog.Object { return l.allocator.NewObject() }
 
 // AddObject adds an uploaded object to the slice. It retains rows, which has the row of each entry, in any order.
-func (l *Slice) AddObject(uploaded catalog.Object, rows []Row) {
-	l.objects, l.objectRows = append(l.objects, uploaded), append(l.objectRows, rows)
+// arrivals contains the model.Entry.Arrival of each entry.
+func (l *Slice) AddObject(uploaded catalog.Object, rows []Row, arrivals model.TimeRange) {
+	l.objects, l.objectRows, l.arrivals = append(l.objects, uploaded), append(l.objectRows, rows), append(l.arrivals, arrivals)
 }
 
 // checkObjects refuses a slice whose rows do not describe its objects, since the tables trust them.
@@ -192,7 +194,7 @@ func (l *Slice) sendObjectRows(ctx context.Context) {
 	requests := make([]uploadRequest, len(nodes))
 	for index, rows := range l.objectRows {
 		if uploaded := &l.objects[index]; uploaded.IsChecked || uploaded.IsSpare {
-			described := newObject(uploaded)
+			described := newSliceObject(uploaded, l.arrivals[index])
 			s.cacheRows(&described, rows)
 			for rangeIndex, part := range divideRows(rows, len(nodes)) {
 				request := &requests[rangeIndex]
@@ -228,7 +230,7 @@ func (l *Slice) commit(ctx context.Context) (isCommitted bool, _ error) {
 		}); err != nil {
 			return false, err
 		}
-		request := commitRequest{Tenant: l.tenant, SliceID: l.id, Source: l.Source, Objects: l.objects}
+		request := commitRequest{Tenant: l.tenant, SliceID: l.id, Source: l.Source, Objects: l.objects, Arrivals: l.arrivals}
 		reply, err := callNode[commitReply](ctx, s, owner, transport.MethodCommitSlice, request)
 		switch {
 		case err != nil:

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -36,6 +38,8 @@ type finding struct {
 	Conflicts []int
 	// Dependencies holds slices whose checked objects have the entries that the root lacks of the spare objects.
 	Dependencies []int
+	// HolderArrivalEnd exceeds the arrival of each holder of an entry of the spare objects.
+	HolderArrivalEnd int64
 }
 
 func addIndex(indexes *[]int, index int) {
@@ -162,9 +166,14 @@ func (v *validation) validateSpareRow(set *rowSet, group rowGroup, index int, re
 	isInRoot, isClaimed, holderIndex := false, false, -1
 	set.visitSlots(digest, func(found *slot) {
 		other := set.holders[found.getValue()]
-		switch otherIndex, isMember := v.sliceIndexes[other]; {
+		otherIndex, isMember := v.sliceIndexes[other]
+		isListed := v.root.listsHolder(other)
+		if isMember || isListed {
+			result.HolderArrivalEnd = max(result.HolderArrivalEnd, cmp.Or(other.object.ArrivalEnd, math.MaxInt64))
+		}
+		switch {
 		case found.getLevel() != level:
-		case v.root.listsHolder(other):
+		case isListed:
 			isInRoot = true
 		case isMember && (holderIndex < 0 || otherIndex < holderIndex):
 			holderIndex = otherIndex
