@@ -45,6 +45,8 @@ type Environment interface {
 	FindLatestTimestamp(done func(int64, error))
 	// ReadStopMarker reads a peer's marker from the bucket. The result is nil if there is none, or if the read failed.
 	ReadStopMarker(rank int, done func(*StopMarker))
+	// ReportFallback tells the operator that the records of a large tenant start to take the costlier route through level 0.
+	ReportFallback(tenant, cause string)
 	// ReportPossibleLoss tells the operator that acknowledged records may be gone.
 	ReportPossibleLoss(cause string)
 }

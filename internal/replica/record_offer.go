@@ -44,12 +44,17 @@ type recordOffers struct {
 	fallbackEnds map[string]time.Time
 }
 
-func (r *Replica) startFallback(tenant string, end time.Time) {
+func (r *Replica) startFallback(tenant string, end time.Time, cause string) {
 	if r.fallbackEnds == nil {
 		r.fallbackEnds = map[string]time.Time{}
 	}
-	if previous, isKnown := r.fallbackEnds[tenant]; end.After(previous) {
-		r.fallbackEnds[tenant], r.isSummaryDue = end, r.isSummaryDue || !isKnown
+	previous, isKnown := r.fallbackEnds[tenant]
+	if end.After(previous) {
+		r.fallbackEnds[tenant] = end
+	}
+	if !isKnown {
+		r.isSummaryDue = true
+		r.environment.ReportFallback(tenant, cause)
 	}
 }
 
@@ -58,7 +63,7 @@ func (r *Replica) listFallbackTenants() []string { return slices.Sorted(maps.Key
 // FallBackToLevel0 is for a node that must free its WAL sooner than a round would.
 func (r *Replica) FallBackToLevel0() {
 	for tenant := range r.largeRecordCounts {
-		r.startFallback(tenant, r.environment.Now().Add(fallbackTime))
+		r.startFallback(tenant, r.environment.Now().Add(fallbackTime), "the disk or the index is nearly full, or the disk is faulty")
 	}
 }
 
@@ -71,7 +76,7 @@ func (r *Replica) ObserveTail(tenant string, readIDs model.IDSet) {
 			return
 		}
 		if now.Sub(record.storeTime) >= maxTailLag {
-			r.startFallback(tenant, now.Add(fallbackTime))
+			r.startFallback(tenant, now.Add(fallbackTime), "a live tail is behind")
 			return
 		}
 	}
@@ -111,7 +116,7 @@ func (r *Replica) advanceOffers(now time.Time) {
 	for _, tenant := range slices.Sorted(maps.Keys(batches)) {
 		switch batch := batches[tenant]; {
 		case batch.hasLag || !isConnected || r.isStopping() || r.flusher.hasFailed() && len(r.flusher.attempts) > 0:
-			r.startFallback(tenant, now.Add(fallbackTime))
+			r.startFallback(tenant, now.Add(fallbackTime), "the rounds lag, or the replica stops, has no peer or cannot flush")
 		case len(batch.records) > 0 && (isDue || batch.isUrgent):
 			r.startOffer(tenant, batch)
 		}
@@ -125,7 +130,7 @@ func (r *Replica) expireOffers(now time.Time) {
 	for record := range r.iterateRecords(r.offeredIDs.Intersect(r.recordIDs)) {
 		if now.Sub(record.storeTime) >= maxOfferDelay {
 			expiredIDs.Add(record.ID)
-			r.startFallback(record.Tenant, now.Add(fallbackTime))
+			r.startFallback(record.Tenant, now.Add(fallbackTime), "a round has stalled")
 			r.isSummaryDue = true
 		}
 	}
@@ -185,10 +190,10 @@ func (r *Replica) startOffer(tenant string, batch *offerBatch) {
 		case err == nil:
 			r.markRecordsPublished(batch.records, ids)
 		case errors.Is(err, ErrRoundsLag):
-			r.startFallback(tenant, now.Add(largeFlushAge))
+			r.startFallback(tenant, now.Add(largeFlushAge), err.Error())
 		// An offer also fails if a flush or another offer has released one of its records. The others are then offered again.
 		case r.state.selectUnpublished(ids.Intersect(r.recordIDs)).Len() == len(batch.records):
-			r.startFallback(tenant, now.Add(failureFallbackTime))
+			r.startFallback(tenant, now.Add(failureFallbackTime), err.Error())
 		}
 		r.isSummaryDue = r.isSummaryDue || err != nil
 		r.advance()

@@ -27,7 +27,9 @@ const (
 	maxSliceAge = 10 * time.Second
 	// sliceTimeout is how long peers leave records to a slice, from its start or from the success of an earlier one. A slow node must not
 	// make its peers repeat the slices that it has queued.
-	sliceTimeout = 30 * time.Second
+	sliceTimeout = time.Minute
+	// urgentSliceTimeout replaces it while a request or a ring change waits.
+	urgentSliceTimeout = 30 * time.Second
 	// maxRunningSlices bounds the slices of one tenant. Each spends about half of its time waiting for the bucket and the commit.
 	maxRunningSlices = 8
 )
@@ -80,8 +82,13 @@ func (r *Replica) advanceSlices(now time.Time) {
 	candidates.available = candidates.available.Subtract(r.offeredIDs)
 	isConnected := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) })
 	for _, tenant := range slices.Sorted(maps.Keys(r.largeRecordCounts)) {
-		if !isConnected || r.isStopping() || r.isFailingUrgently(now, tenant, &candidates) {
-			r.startFallback(tenant, now.Add(fallbackTime))
+		switch end := now.Add(fallbackTime); {
+		case r.isStopping():
+			r.startFallback(tenant, end, "the node stops")
+		case !isConnected:
+			r.startFallback(tenant, end, "the replica has no peer")
+		case r.isFailingUrgently(now, tenant, &candidates):
+			r.startFallback(tenant, end, "a flush or a ring change waits for a slice that has failed or stalled")
 		}
 		if !r.hasFallback(tenant, now) {
 			r.startDueSlices(now, tenant, &candidates)
@@ -92,7 +99,8 @@ func (r *Replica) advanceSlices(now time.Time) {
 // isFailingUrgently reports whether the slices of tenant fail, and a request or a ring change waits for one of its records.
 func (r *Replica) isFailingUrgently(now time.Time, tenant string, candidates *flushCandidates) bool {
 	slicer := r.slicers[tenant]
-	return slicer != nil && slicer.summarize(now).IsFailing && (len(candidates.requested) > 0 || r.hasFencedData()) &&
+	return slicer != nil && slicer.summarize(now.Add(sliceTimeout-urgentSliceTimeout)).IsFailing &&
+		(len(candidates.requested) > 0 || r.hasFencedData()) &&
 		slices.ContainsFunc(r.tenantRecords[tenant], func(record *Record) bool { return record.isLarge && r.isUrgent(record, candidates) })
 }
 
@@ -187,7 +195,7 @@ func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record) {
 				later.deadline = now.Add(sliceTimeout)
 			}
 		} else if isFailure && errors.Is(err, ErrNeedsLevel0) {
-			r.startFallback(tenant, now.Add(failureFallbackTime))
+			r.startFallback(tenant, now.Add(failureFallbackTime), err.Error())
 		}
 		slicer.finish(started, now, !isFailure)
 		r.isSummaryDue = r.isSummaryDue || err != nil

@@ -122,7 +122,7 @@ func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
 		"stop":              func(p *testPartition) { p.nodes[0].Stop() },
 		"request for an overdue slice": func(p *testPartition) {
 			p.nodes[2].RequestFlush(func() {})
-			p.runFor(sliceTimeout)
+			p.runFor(urgentSliceTimeout)
 		},
 		"failure of a requested slice": func(p *testPartition) {
 			p.appendRecord(allRanks...)

@@ -294,5 +294,9 @@ type replicaKey struct {
 
 func (r *nodeReplica) getKey() replicaKey { return replicaKey{r.node.member.ID, r.members.ID} }
 
+func (r *nodeReplica) ReportFallback(tenant, cause string) {
+	r.node.world.logEvent("%s sends tenant %s of partition %d to level 0: %s", r.node.member.ID, tenant, r.members.ID, cause)
+}
+
 // ReportPossibleLoss excuses nothing: the checker finds every actual loss.
 func (r *nodeReplica) ReportPossibleLoss(string) { r.node.world.lossReportCounts[r.getKey()]++ }

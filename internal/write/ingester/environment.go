@@ -200,6 +200,10 @@ func (p *partition) PublishSlice(records []*replica.Record, done func(error)) {
 	}, done)
 }
 
+func (p *partition) ReportFallback(tenant, cause string) {
+	p.ingester.config.Logger.Info("a large tenant uses level 0", "tenant", tenant, "partition", p.members.ID, "cause", cause)
+}
+
 func (p *partition) ListUnpublished(done func([]model.Level0Object, error)) {
 	runOperation(p, "list_unpublished", flushTimeout, func(ctx context.Context) ([]model.Level0Object, error) {
 		return p.ingester.config.Storage.ListUnpublished(ctx, p.members.ID)
