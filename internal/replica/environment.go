@@ -37,8 +37,9 @@ type Environment interface {
 	ExpeditePublication(objects []model.Level0Object)
 	// PublishRecords adds records of one tenant to its manifest in the next round, which isUrgent starts early.
 	PublishRecords(records []*Record, isUrgent bool, done func(error))
-	// PublishSlice encodes records of one tenant on this node, and adds them to its manifest.
-	PublishSlice(records []*Record, done func(error))
+	// PublishSlice encodes records of one tenant on this node, and adds them to its manifest. Before done, it calls onUpload
+	// each time that it has uploaded their objects.
+	PublishSlice(records []*Record, onUpload func(), done func(error))
 	// ListUnpublished finds the partition's unpublished level-0 objects in the bucket.
 	ListUnpublished(done func([]model.Level0Object, error))
 	// FindLatestTimestamp finds the latest timestamp in the manifests of the tenants whose read set has the partition.

@@ -127,11 +127,7 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 		}
 		if errors.Is(err, ErrBatchTooLarge) && len(batch) > 1 {
 			r.flusher.finish(started, r.environment.Now(), true) // A peer would do no better.
-			var firstHalf model.IDSet
-			for _, record := range batch[:len(batch)/2] {
-				firstHalf.Add(record.ID)
-			}
-			r.flushHeldRecords(firstHalf)
+			r.flushHeldRecords(collectRecordIDs(batch[:len(batch)/2]))
 			r.isSummaryDue = true
 			r.advance()
 			return

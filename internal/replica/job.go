@@ -38,6 +38,8 @@ type attempt struct {
 	ids model.IDSet
 	// deadline is when the attempt starts to count as failing.
 	deadline time.Time
+	// isUploaded is set once a slice waits only for its commit.
+	isUploaded bool
 }
 
 type jobRequest struct {
@@ -56,7 +58,7 @@ func (j *job) canStart(now time.Time, maxAttempts int) bool {
 func (j *job) hasFailed() bool { return j.backoff > 0 }
 
 func (j *job) start(ids model.IDSet, deadline time.Time) *attempt {
-	started := &attempt{ids, deadline}
+	started := &attempt{ids: ids, deadline: deadline}
 	j.attempts, j.running = append(j.attempts, started), j.running.Union(ids)
 	return started
 }
@@ -93,7 +95,7 @@ func (j *job) completeRequests(held ...model.IDSet) {
 }
 
 func (j *job) summarize(now time.Time) JobSummary {
-	isOverdue := len(j.attempts) > 0 && now.After(j.attempts[0].deadline)
+	isOverdue := slices.ContainsFunc(j.attempts, func(running *attempt) bool { return now.After(running.deadline) })
 	summary := JobSummary{Running: j.running, IsFailing: j.hasFailed() || isOverdue}
 	for _, request := range j.requests {
 		summary.Requested = summary.Requested.Union(request.ids)

@@ -178,9 +178,8 @@ func (r *Replica) collectOfferBatches(now time.Time, candidates *flushCandidates
 }
 
 func (r *Replica) startOffer(tenant string, batch *offerBatch) {
-	var ids model.IDSet
+	ids := collectRecordIDs(batch.records)
 	for _, record := range batch.records {
-		ids.Add(record.ID)
 		record.hasUrgentOffer = batch.isUrgent
 	}
 	r.offeredIDs = r.offeredIDs.Union(ids)

@@ -12,7 +12,7 @@ import (
 
 // A large tenant's records skip level 0. The first-ranked available replica that holds them cuts them into slices, encodes each slice
 // in its final form, and has it committed. It then marks the records as published, as it does those of a notice, so it drops nothing
-// that a manifest does not cover (I5). Two replicas that slice the same record only waste work.
+// that a manifest does not cover (I5). The peers help with a backlog. Two replicas that slice the same record only waste work.
 //
 // A line costs a third more if it passes through level 0, so an overload or an outage must not send it there. After a failed or an
 // overdue slice, the records stay in the WAL, the peers take over that tenant, and the replica probes with small slices. A tenant uses
@@ -25,13 +25,14 @@ const (
 	maxSliceBytes = 36 << 20
 	// maxSliceAge is the age of a record at which its slice is cut, however small that is.
 	maxSliceAge = 10 * time.Second
-	// sliceTimeout is how long peers leave records to a slice, from its start or from the success of an earlier one. A slow node must not
-	// make its peers repeat the slices that it has queued.
-	sliceTimeout = time.Minute
-	// urgentSliceTimeout replaces it while a request or a ring change waits.
-	urgentSliceTimeout = 30 * time.Second
-	// maxRunningSlices bounds the slices of one tenant. Each spends about half of its time waiting for the bucket and the commit.
-	maxRunningSlices = 8
+	// maxRunningSlices bounds the slices of one tenant, and maxEncodingSlices those of them that are not uploaded yet. Records wait
+	// outside any slice, where a peer with time to spare can take them.
+	maxRunningSlices, maxEncodingSlices = 8, 3
+	// Peers leave records to a slice for encodingTimeout, and then for commitTimeout after its upload. The first is long, because peers that
+	// repeat the slices of a saturated node add to the overload, and a failed request ends a slice much earlier.
+	encodingTimeout, commitTimeout = 3 * time.Minute, time.Minute
+	// urgencyMargin shortens both while a request or a ring change waits.
+	urgencyMargin = 30 * time.Second
 )
 
 // ErrNeedsLevel0 is wrapped by the result of a slice that would fail again, as for a damaged manifest or an undecodable record.
@@ -99,7 +100,7 @@ func (r *Replica) advanceSlices(now time.Time) {
 // isFailingUrgently reports whether the slices of tenant fail, and a request or a ring change waits for one of its records.
 func (r *Replica) isFailingUrgently(now time.Time, tenant string, candidates *flushCandidates) bool {
 	slicer := r.slicers[tenant]
-	return slicer != nil && slicer.summarize(now.Add(sliceTimeout-urgentSliceTimeout)).IsFailing &&
+	return slicer != nil && slicer.summarize(now.Add(urgencyMargin)).IsFailing &&
 		(len(candidates.requested) > 0 || r.hasFencedData()) &&
 		slices.ContainsFunc(r.tenantRecords[tenant], func(record *Record) bool { return record.isLarge && r.isUrgent(record, candidates) })
 }
@@ -116,18 +117,45 @@ func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flush
 	for _, p := range precedingPeers {
 		owned = owned.Subtract(p.summary.Records)
 	}
-	for slicer.canStart(now, maxRunningSlices) {
+	collectSlice := func(ids model.IDSet) []*Record {
 		maxBytes := min(r.config.Policy.FlushBytes, maxSliceBytes)
 		if slicer.hasFailed() {
 			maxBytes = min(maxBytes, probeBytes)
 		}
-		records := r.iterateTenantRecords(tenant, owned.Subtract(slicer.running))
-		batch := r.collectSlice(now, records, maxBytes, precedingPeers, candidates)
+		return r.collectSlice(now, r.iterateTenantRecords(tenant, ids.Subtract(slicer.running)), maxBytes, precedingPeers, candidates)
+	}
+	for slicer.canStart(now, maxRunningSlices) && countEncodingSlices(slicer) < maxEncodingSlices {
+		batch := collectSlice(owned)
+		if len(precedingPeers) > 0 && batch == nil && countEncodingSlices(slicer) == 0 && !slicer.hasFailed() {
+			// The responsible peer has several slices due, so it is at its limit. The preceding peers may start the first ones meanwhile.
+			backlog := candidates.available
+			batch = collectSlice(backlog)
+			for skippedCount := 0; skippedCount < maxEncodingSlices+len(precedingPeers)-1 && batch != nil; skippedCount++ {
+				backlog = backlog.Subtract(collectRecordIDs(batch))
+				batch = collectSlice(backlog)
+			}
+		}
 		if batch == nil {
 			return
 		}
 		r.startSlice(now, slicer, batch)
 	}
+}
+
+func countEncodingSlices(slicer *job) (count int) {
+	for _, running := range slicer.attempts {
+		if !running.isUploaded {
+			count++
+		}
+	}
+	return count
+}
+
+func collectRecordIDs(records []*Record) (ids model.IDSet) {
+	for _, record := range records {
+		ids.Add(record.ID)
+	}
+	return ids
 }
 
 // iterateTenantRecords is iterateRecords for the records of tenant that have isLarge.
@@ -176,24 +204,19 @@ func (r *Replica) collectSlice(now time.Time, records iter.Seq[*Record], maxByte
 }
 
 func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record) {
-	var ids model.IDSet
-	for _, record := range batch {
-		ids.Add(record.ID)
-	}
+	ids := collectRecordIDs(batch)
 	if r.slicers == nil {
 		r.slicers = map[string]*job{}
 	}
-	tenant, started := batch[0].Tenant, slicer.start(ids, now.Add(sliceTimeout))
+	tenant, started := batch[0].Tenant, slicer.start(ids, now.Add(encodingTimeout))
 	r.slicers[tenant], r.isSummaryDue = slicer, true
-	r.environment.PublishSlice(batch, func(err error) {
+	onUpload := func() { started.isUploaded, started.deadline = true, r.environment.Now().Add(commitTimeout) }
+	r.environment.PublishSlice(batch, onUpload, func(err error) {
 		now := r.environment.Now()
 		// A slice also fails if a peer has published one of its records. The others are then cut again.
 		isFailure := err != nil && r.state.selectUnpublished(ids.Intersect(r.recordIDs)).Len() == len(batch)
 		if err == nil {
 			r.markRecordsPublished(batch, ids)
-			for _, later := range slicer.attempts[slices.Index(slicer.attempts, started):] {
-				later.deadline = now.Add(sliceTimeout)
-			}
 		} else if isFailure && errors.Is(err, ErrNeedsLevel0) {
 			r.startFallback(tenant, now.Add(failureFallbackTime), err.Error())
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,32 +39,46 @@ func TestI5SlicedRecordsAreHeldUntilTheirCommit(t *testing.T) {
 	p.requireHoldings(allRanks, 0, 0)
 }
 
-func TestFullSlicesStartAtOnceUpToTheirLimit(t *testing.T) {
-	p := newSlicingPartition(t)
-	header := p.appendRecord(allRanks...)
-	p.nodes[0].config.Policy.FlushBytes = 2 * p.nodes[0].GetRecord(header.ID).EstimateDecodedBytes()
-	for range 2 * maxRunningSlices {
+// appendFullSlices adds records, so that the partition has sliceCount slices of one record.
+func (p *testPartition) appendFullSlices(sliceCount int) {
+	for _, node := range p.nodes {
+		node.config.Policy.FlushBytes = 1
+	}
+	for range sliceCount - 1 {
 		p.appendRecord(allRanks...)
 	}
-	p.runFor(2 * time.Second)
-	p.requireSlices(make([]int, maxRunningSlices)...)
-	p.slices[0].done(nil)
-	p.runFor(time.Second)
-	p.requireSlices(make([]int, maxRunningSlices+1)...)
-	requireEqualSlices(t, "the record counts", []int{p.slices[0].recordCount, p.slices[maxRunningSlices].recordCount}, 2, 2)
 }
 
-func TestPeersRepeatNoQueuedSliceOfASlowReplica(t *testing.T) {
+func TestFullSliceStartsWhenAnEarlierOneIsUploaded(t *testing.T) {
 	p := newSlicingPartition(t)
-	p.nodes[0].config.Policy.FlushBytes = 1
-	for range maxRunningSlices - 1 {
-		p.appendRecord(allRanks...)
+	p.appendFullSlices(maxEncodingSlices + 1)
+	p.runFor(encodingTimeout - time.Second)
+	p.requireSlices(make([]int, maxEncodingSlices)...)
+	p.slices[0].onUpload()
+	p.runFor(time.Second / 2)
+	p.requireSlices(make([]int, maxEncodingSlices+1)...)
+}
+
+func TestPeersTakeOtherSlicesOfABacklog(t *testing.T) {
+	const sliceCount = 60
+	p := newSlicingPartition(t)
+	p.appendFullSlices(sliceCount)
+	var slicedIDs model.IDSet
+	var countsByRank [model.ReplicaCount]int
+	for finishedCount := 0; finishedCount < sliceCount; {
+		p.runFor(2 * time.Second)
+		if finishedCount == len(p.slices) {
+			t.Fatalf("no slice has started after %d", finishedCount)
+		}
+		for _, started := range p.slices[finishedCount:] {
+			started.done(nil)
+			slicedIDs, finishedCount = slicedIDs.Union(started.ids), finishedCount+1
+			countsByRank[started.rank]++
+		}
 	}
-	for index := range maxRunningSlices {
-		p.runFor(sliceTimeout * 2 / 3)
-		p.slices[index].done(nil)
+	if slicedIDs.Len() != len(p.slices) || slices.Min(countsByRank[:]) < sliceCount/10 {
+		t.Errorf("the ranks have cut %v slices of %d records, expected each record once, and a share for each rank", countsByRank, slicedIDs.Len())
 	}
-	p.requireSlices(make([]int, maxRunningSlices)...)
 }
 
 func TestRequestedRecordIsSlicedAtOnce(t *testing.T) {
@@ -79,9 +94,10 @@ func TestRequestedRecordIsSlicedAtOnce(t *testing.T) {
 
 func TestNextReplicaTakesOverASliceWithoutLevel0(t *testing.T) {
 	for name, causeTakeover := range map[string]func(p *testPartition){
-		"dead replica":  func(p *testPartition) { p.nodes[0].isStopped = true; p.runFor(2 * peerTimeout) },
-		"failed slice":  func(p *testPartition) { p.slices[0].done(errInjected); p.runFor(maxJobBackoff) },
-		"overdue slice": func(p *testPartition) { p.runFor(sliceTimeout + 2*heartbeatInterval) },
+		"dead replica":   func(p *testPartition) { p.nodes[0].isStopped = true; p.runFor(2 * peerTimeout) },
+		"failed slice":   func(p *testPartition) { p.slices[0].done(errInjected); p.runFor(maxJobBackoff) },
+		"overdue upload": func(p *testPartition) { p.runFor(encodingTimeout + 2*heartbeatInterval) },
+		"overdue commit": func(p *testPartition) { p.slices[0].onUpload(); p.runFor(commitTimeout + 2*heartbeatInterval) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newSlicingPartition(t)
@@ -122,7 +138,8 @@ func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
 		"stop":              func(p *testPartition) { p.nodes[0].Stop() },
 		"request for an overdue slice": func(p *testPartition) {
 			p.nodes[2].RequestFlush(func() {})
-			p.runFor(urgentSliceTimeout)
+			p.slices[0].onUpload()
+			p.runFor(commitTimeout - urgencyMargin)
 		},
 		"failure of a requested slice": func(p *testPartition) {
 			p.appendRecord(allRanks...)

@@ -87,11 +87,11 @@ func (c *sliceCluster) Call(_ context.Context, id model.NodeID, method transport
 	return response, err
 }
 
-func (r *nodeReplica) PublishSlice(records []*replica.Record, done func(error)) {
+func (r *nodeReplica) PublishSlice(records []*replica.Record, onUpload func(), done func(error)) {
 	w := r.node.world
 	w.publicationCount++
 	r.node.startStorageJob(func() {
-		err := r.node.storage.PublishSlice(context.Background(), r.members.ID, records)
+		err := r.node.storage.PublishSlice(context.Background(), r.members.ID, records, onUpload)
 		w.countEvent(map[bool]string{true: sliceEvent, false: failedSliceEvent}[err == nil])
 		done(err)
 	})
@@ -180,7 +180,7 @@ func TestI7PausedFlusherOfASliceLosesNothing(t *testing.T) {
 	s := newSliceTrap(t)
 	s.writeEntry(s.client, s.partition)
 	resume := s.pauseAfterUpload(s.a)
-	s.runFor(90 * time.Second)
+	s.runFor(4 * time.Minute)
 	s.requireEntryCounts(1, 0)
 	s.checkError(s.runTask(s.nodes[s.b].process, time.Minute, func() error { return s.nodes[s.b].storage.CompactAll(context.Background(), 0) }))
 	resume()

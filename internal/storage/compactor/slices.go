@@ -13,9 +13,9 @@ import (
 	"ringlog/internal/storage/table"
 )
 
-// PublishSlice succeeds once the manifest has the entries of records, which are of one tenant. This node encodes them. It requires
-// Config.Replicas and Config.GetTables.
-func (c *Compactor) PublishSlice(ctx context.Context, partition model.PartitionID, records []*replica.Record) error {
+// PublishSlice succeeds once the manifest has the entries of records, which are of one tenant. This node encodes them, and then calls
+// onUpload, perhaps repeatedly. It requires Config.Replicas and Config.GetTables.
+func (c *Compactor) PublishSlice(ctx context.Context, partition model.PartitionID, records []*replica.Record, onUpload func()) error {
 	tenant, described, source := records[0].Tenant, merge.NewRecords(partition, records), catalog.Source{Partition: partition}
 	timeRange := model.EmptyTimeRange
 	for _, record := range records {
@@ -25,7 +25,9 @@ func (c *Compactor) PublishSlice(ctx context.Context, partition model.PartitionI
 	var duplicateCount int64
 	err := c.config.GetTables().PublishSlice(ctx, tenant, source, func(ctx context.Context, slice *table.Slice) (err error) {
 		described = slices.DeleteFunc(described, func(record merge.Record) bool { return !slice.Source.IDs.Contains(record.GetID()) })
-		duplicateCount, err = c.merger.WriteSlice(ctx, tenant, described, slice)
+		if duplicateCount, err = c.merger.WriteSlice(ctx, tenant, described, slice); err == nil {
+			onUpload()
+		}
 		return err
 	})
 	if err == nil {

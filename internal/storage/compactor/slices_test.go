@@ -62,7 +62,7 @@ func (n *sliceNode) publishSlice(records ...record) error {
 		}})
 		n.payloads = append(n.payloads, stored.data)
 	}
-	return n.node.PublishSlice(n.t.Context(), 1, held)
+	return n.node.PublishSlice(n.t.Context(), 1, held, func() {})
 }
 
 // requireKinds checks the numbers of checked, spare and other entries.

@@ -85,7 +85,7 @@ func (s *fakeStorage) Publish(_ context.Context, objects []model.Level0Object) e
 
 func (*fakeStorage) ExpeditePublication(context.Context, []model.Level0Object) error { return nil }
 
-func (*fakeStorage) PublishSlice(context.Context, model.PartitionID, []*replica.Record) error {
+func (*fakeStorage) PublishSlice(context.Context, model.PartitionID, []*replica.Record, func()) error {
 	return errors.ErrUnsupported
 }
 

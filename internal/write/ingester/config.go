@@ -26,7 +26,7 @@ type Storage interface {
 	Publish(ctx context.Context, objects []model.Level0Object) error
 	ExpeditePublication(ctx context.Context, objects []model.Level0Object) error
 	PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool) error
-	PublishSlice(ctx context.Context, partition model.PartitionID, records []*replica.Record) error
+	PublishSlice(ctx context.Context, partition model.PartitionID, records []*replica.Record, onUpload func()) error
 	ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error)
 	FindLatestTimestamp(ctx context.Context, partition model.PartitionID) (int64, error)
 }

@@ -193,10 +193,11 @@ func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, don
 	}, done)
 }
 
-func (p *partition) PublishSlice(records []*replica.Record, done func(error)) {
+func (p *partition) PublishSlice(records []*replica.Record, onUpload func(), done func(error)) {
 	runAction(p, "publish_slice", flushTimeout, func(ctx context.Context) error {
 		p.prepareRetiredRecords(ctx, records)
-		return p.announcePublication(ctx, p.ingester.config.Storage.PublishSlice(ctx, p.members.ID, records))
+		err := p.ingester.config.Storage.PublishSlice(ctx, p.members.ID, records, func() { p.withLock(onUpload) })
+		return p.announcePublication(ctx, err)
 	}, done)
 }
 
