@@ -57,6 +57,11 @@ record costs three times as much if nothing is resent**, since it decompresses a
 counts take the digests from a cache. The two methods are about equal at 2% of resends. Tables are used regardless,
 because the comparison passes every uncommitted entry through one coordinator: 2.4 million in the largest burst.
 
+`BenchmarkHistogramOfManySlices` has the base of five minutes of the burst: 51,000 checked and 51,000 spare objects. A count
+took 560 ms of CPU time, of which 230 ms passed on the coordinator before its first task. Without the spare objects in its
+list, and without a sort of the checked ones, that is 460 and 100 ms (single runs). The workers' part is divided among all
+nodes. A cache of the base's totals on the owner would have to serve step edges at any 100 ms, and is not built.
+
 ## Decisions
 
 | Question | Choice | Reason |

@@ -19,7 +19,7 @@ import (
 // sumDistinctEntries sets set to the projection of the distinct entries of parameters.Cell.
 func (s *Service) sumDistinctEntries(ctx context.Context, query *plan.Query, parameters *valueParameters, selector model.Selector, set *valueSet) error {
 	return query.VisitScope(ctx, parameters.Cell, plan.ScopeVisitor{
-		Totals: newVolumeTotalsQuery(query, parameters, selector, set),
+		Totals: newVolumeTotalsQuery(query, parameters, selector, set), IsNeeded: metrics.SelectCountedObjects(false),
 		VisitPart: func(cell wire.Cell, tracker *snapshot.Tracker) error {
 			partParameters, part := *parameters, newValueSet()
 			partParameters.Cell = cell

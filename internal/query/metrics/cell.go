@@ -68,7 +68,7 @@ func (c *cellQuery) setSnapshot(listed *snapshot.Snapshot) error {
 	if listed == c.listed {
 		return nil
 	}
-	sources := c.listSources(listed)
+	sources := listSources(listed)
 	others := c.omitBase(sources)
 	if len(others)+len(c.base) != len(sources) {
 		return errBaseReplaced

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/block"
+	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/deduplicate"
@@ -101,7 +102,7 @@ func (s *Service) newLeafQuery(query *plan.Query, tracker *snapshot.Tracker) *le
 // aggregateScope chooses the base, and fills l.total and l.duplicates. aggregateBase adds l.base to l.total.
 func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggregateBase func(context.Context, wire.Cell) error) error {
 	listed := l.tracker.GetSnapshot()
-	sources := l.listSources(listed)
+	sources := listSources(listed)
 	if !l.dependsOnOrder {
 		l.base = deduplicate.SelectBase(sources)
 	}
@@ -121,14 +122,27 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggrega
 	return group.Wait()
 }
 
-// listSources omits the spare objects of listed (I14), unless the result depends on which copy of an entry is the earliest.
-func (l *leafQuery) listSources(listed *snapshot.Snapshot) []plan.Source {
-	return slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool {
-		if source.Section == nil || source.Section.Object == nil {
-			return false
+// SelectCountedObjects returns a plan.ScopeVisitor.IsNeeded that omits spare objects (I14), unless the result depends on which
+// copy of an entry is the earliest.
+func SelectCountedObjects(dependsOnOrder bool) func(*catalog.Object) bool {
+	return func(object *catalog.Object) bool {
+		return !object.IsSpare || dependsOnOrder && !object.HasOnlyLaterCopies
+	}
+}
+
+// listSources is plan.ListSources, but appends the checked objects in no order. Sorting those of a large tenant would take a
+// third of the time before its first task starts.
+func listSources(listed *snapshot.Snapshot) []plan.Source {
+	others := snapshot.Snapshot{Records: listed.Records, Sections: map[string]*snapshot.Section{}}
+	checked := make([]plan.Source, 0, len(listed.Sections))
+	for key, section := range listed.Sections {
+		if section.Object != nil && section.Object.IsChecked {
+			checked = append(checked, plan.Source{Section: section})
+		} else {
+			others.Sections[key] = section
 		}
-		return source.Section.Object.IsSpare && (!l.dependsOnOrder || source.Section.Object.HasOnlyLaterCopies)
-	})
+	}
+	return append(plan.ListSources(&others), checked...)
 }
 
 func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {

@@ -35,6 +35,7 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 		}
 		return mergePart(part)
 	}}
+	visitor.IsNeeded = SelectCountedObjects(leaf.DependsOnOrder())
 	var rolledUp *logql.Partial
 	if columns := leaf.Pipeline.Columns(); leaf.CountsColumns() && !columns.AllMetadata && len(request.Query.String()) <= maxRollupQueryBytes {
 		rolledUp = leaf.NewPartial(name.Steps, s.config.getLeafLimits(&name, ctx.Err))

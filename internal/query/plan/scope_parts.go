@@ -23,6 +23,8 @@ type ScopeVisitor struct {
 	VisitPart func(cell wire.Cell, tracker *snapshot.Tracker) error
 	// Resolve, if not nil, omits the objects for which it returns true. It requires a nil Totals.
 	Resolve catalog.RollupResolver
+	// IsNeeded, if not nil, selects the objects to list.
+	IsNeeded func(*catalog.Object) bool
 	// Totals, if not nil, replaces objects by the totals of their roll-ups.
 	Totals *TotalsQuery
 }
@@ -35,7 +37,7 @@ func (q *Query) VisitScope(ctx context.Context, scope wire.Cell, visitor ScopeVi
 
 func (q *Query) visitCell(ctx context.Context, cell wire.Cell, visitor ScopeVisitor, totalsAttempts int) error {
 	request := q.newSnapshotRequest(cell)
-	request.Resolve, request.Budget = visitor.Resolve, q.newObjectBudget()
+	request.Resolve, request.IsNeeded, request.Budget = visitor.Resolve, visitor.IsNeeded, q.newObjectBudget()
 	listing := totalsListing{TotalsQuery: visitor.Totals, query: q, cell: cell}
 	if visitor.Totals != nil && totalsAttempts > 0 {
 		request.ListObjects = listing.listObjects
