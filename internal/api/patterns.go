@@ -78,7 +78,7 @@ func (s *server) countLevels(parameters *parameters, request metrics.Request, es
 		return parameters.err
 	}
 	if isHeavyPlan(request.Query.Metric) {
-		control.MarkHeavy(parameters.ctx)
+		control.SetPriority(parameters.ctx, control.PriorityHeavy)
 	}
 	// A window excludes its start and includes its end.
 	request.Steps.Start, request.Steps.End = request.Steps.Start+step-1, request.Steps.End-1

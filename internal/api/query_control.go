@@ -10,14 +10,12 @@ import (
 )
 
 // controlQuery wraps a handler that admitRead calls. It applies the tenant's limits, and shows the request to operators.
-func (s *server) controlQuery(actor string, isHeavy bool, serve tenantHandler) tenantHandler {
+func (s *server) controlQuery(actor string, priority control.Priority, serve tenantHandler) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
 		path, form := request.URL.Path, request.Form
 		description := control.Description{Tenant: tenantID, Actor: actor, FormatRequest: func() string { return formatRequest(path, form) }}
 		return s.Queries.RunQuery(request.Context(), description, func(ctx context.Context) error {
-			if isHeavy {
-				control.MarkHeavy(ctx)
-			}
+			control.SetPriority(ctx, priority)
 			return serve(writer, request.WithContext(ctx), tenantID)
 		})
 	}

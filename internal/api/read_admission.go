@@ -28,7 +28,7 @@ const (
 )
 
 // admitRead charges a read request to its tenant, from its first byte to the last byte of its response. Each step is
-// cheaper than the next, so a refusal costs little. isHeavy is as in control.MarkHeavy.
+// cheaper than the next, so a refusal costs little. isHeavy stands for control.PriorityHeavy.
 func (s *server) admitRead(isHeavy bool, serve tenantHandler) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
 		ctx, releaseMemory := memory.WithResponseScope(withReadRequest(request.Context(), tenantID))

@@ -9,28 +9,15 @@ import (
 	"strings"
 	"time"
 
-	"ringlog/internal/logql"
-	"ringlog/internal/logql/pipeline"
-	"ringlog/internal/logql/syntax"
-	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/query/forward"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 )
 
-const (
-	// maxNarrowRange is the longest interval of rounds. A longer range can list most of a large tenant's unpublished data.
-	maxNarrowRange = 10 * time.Second
-	// A query over more than maxSearchRange is heavy.
-	maxSearchRange = 2 * time.Hour
-	// A log query with a limit above maxSearchLimit is a page of an export.
-	maxSearchLimit = 5000
-	// A query that needs more than maxClassifiedBytes to compile is costly in itself, so it is not compiled for its class.
-	maxClassifiedBytes = 1 << 20
-	// forwardingMargin lets the owner's query timeout expire first, so that its log and metrics have the right status.
-	forwardingMargin = time.Second
-)
+// forwardingMargin lets the owner's query timeout expire first, so that its log and metrics have the right status.
+const forwardingMargin = time.Second
 
 // forwardedHeaders are the only request headers that the handler of a query gets.
 var forwardedHeaders = []string{"Accept", "Accept-Encoding", "Cache-Control", encodingFlagsHeader}
@@ -54,7 +41,7 @@ func (s *server) newForwardingHandler(route string) tenantHandler {
 		if parameters.err != nil {
 			return parameters.err
 		}
-		class, isHeavy := classifyQuery(parameters)
+		cost := estimateQueryCost(parameters)
 		if parameters.err != nil {
 			return parameters.err
 		}
@@ -67,7 +54,8 @@ func (s *server) newForwardingHandler(route string) tenantHandler {
 		}
 		return s.forwardQuery(writer, request, forward.Query{
 			Tenant: tenantID, Route: route, Path: request.URL.EscapedPath(), PathValues: pathValues.Encode(),
-			Form: request.Form.Encode(), Header: header.Encode(), Class: class, IsHeavy: isHeavy,
+			Form: request.Form.Encode(), Header: header.Encode(),
+			Class: cost.getClass(), Kind: cost.formatKind(route), Priority: cost.getPriority(),
 		})
 	})
 }
@@ -94,44 +82,6 @@ func (s *server) forwardQuery(writer http.ResponseWriter, request *http.Request,
 	return err
 }
 
-// classifyQuery estimates the cost of a read request from its parameters. It ignores invalid ones, which the handler refuses.
-// isHeavy is as in control.MarkHeavy.
-func classifyQuery(received *parameters) (_ admission.Class, isHeavy bool) {
-	var readsLines bool
-	var windowLength time.Duration
-	received.runInSlot(func() error {
-		text := received.values.Get("query")
-		if readsLines = syntax.EstimateMemory(text) > maxClassifiedBytes; readsLines {
-			return nil
-		}
-		if query, err := logql.Parse(text); err == nil && query.Log != nil {
-			readsLines = query.Log.GetLineUse() == pipeline.LineRead
-		} else if err == nil {
-			readsLines = isHeavyPlan(query.Metric)
-			isHeavy = readsLines
-			for _, leaf := range query.Metric.Leaves() {
-				window := leaf.GetTimeRange(logql.Steps{Start: received.now, End: received.now})
-				windowLength = max(windowLength, time.Unix(0, window.Max).Sub(time.Unix(0, window.Min)))
-			}
-		}
-		return nil
-	})
-	p := *received
-	end := p.getTime("end", p.now)
-	start := p.getTime("start", p.getTimeBefore(min(end, p.now), defaultQueryRange))
-	switch rangeLength := max(time.Unix(0, end).Sub(time.Unix(0, start)), windowLength); {
-	case rangeLength > maxSearchRange:
-		return admission.ClassLong, true
-	case rangeLength <= maxNarrowRange && !readsLines:
-		return admission.ClassNarrow, false
-	case p.getInteger("limit", defaultLogLimit, 1) > maxSearchLimit:
-		return admission.ClassLong, isHeavy
-	case readsLines:
-		return admission.ClassParsing, isHeavy
-	}
-	return admission.ClassSearch, false
-}
-
 // executeQuery is the forward.Executor. It rebuilds the request, and calls the handler of its route.
 func (s *server) executeQuery(ctx context.Context, execution forward.Execution) (last forward.Chunk, err error) {
 	query := execution.Query
@@ -155,7 +105,8 @@ func (s *server) executeQuery(ctx context.Context, execution forward.Execution) 
 		last, err = response.collectResponse(func() error { return serve(response, request, tenantID) })
 		return err
 	}
-	err = s.admitRead(query.IsHeavy, s.controlQuery(execution.Actor, query.IsHeavy, respond))(response, request, query.Tenant)
+	isHeavy := query.Priority == control.PriorityHeavy
+	err = s.admitRead(isHeavy, s.controlQuery(execution.Actor, query.Priority, respond))(response, request, query.Tenant)
 	return last, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/require"
 )
 
@@ -33,7 +34,8 @@ func TestClassOfAQuery(t *testing.T) {
 		{`count_over_time({app="web"}[7d])`, "since=1s", admission.ClassLong, true},
 	} {
 		request := httptest.NewRequest(http.MethodGet, "/?"+test.parameters+"&query="+url.QueryEscape(test.query), nil)
-		if class, isHeavy := classifyQuery(s.parseParameters(httptest.NewRecorder(), request)); class != test.expectedClass || isHeavy != test.isHeavy {
+		cost := estimateQueryCost(s.parseParameters(httptest.NewRecorder(), request))
+		if class, isHeavy := cost.getClass(), cost.getPriority() == control.PriorityHeavy; class != test.expectedClass || isHeavy != test.isHeavy {
 			t.Errorf("%+v: the class is %s, and isHeavy %t", test, class, isHeavy)
 		}
 	}

@@ -91,7 +91,7 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 		return err
 	}
 	var opened *tail.Tail
-	err = s.admitRead(false, s.controlQuery(getActor(request), false, func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
+	err = s.admitRead(false, s.controlQuery(getActor(request), control.PriorityNormal, func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
 		opened, err = s.openTail(writer, request, tenantID)
 		return err
 	}))(writer, request, authorization.token.Tenant)

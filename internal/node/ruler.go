@@ -30,7 +30,7 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 // runRuleQuery charges the tenant as the HTTP API does for an instant query. ctx has a response scope.
 // One node evaluates all rules of a tenant, so its own gate sees all of them.
 func (s *services) runRuleQuery(ctx context.Context, tenantID, expression string, instant time.Time) (logql.Result, error) {
-	ticket := s.gate.Enqueue(tenantID, admission.ClassRule)
+	ticket := s.gate.Enqueue(tenantID, admission.ClassRule, "")
 	defer ticket.Release()
 	if err := ticket.Wait(ctx); err != nil {
 		return logql.Result{}, err
@@ -62,7 +62,7 @@ func (s *services) runAdmittedQuery(ctx context.Context, tenantID, expression st
 		return metrics.Result{}, err
 	}
 	if slices.ContainsFunc(query.Metric.Leaves(), (*logql.Leaf).ReadsLines) {
-		control.MarkHeavy(ctx)
+		control.SetPriority(ctx, control.PriorityHeavy)
 	}
 	return s.querier.Metrics.QueryMetric(ctx, metrics.Request{Tenant: tenantID, Query: query, Steps: logql.Steps{Start: instant, End: instant}})
 }

@@ -151,7 +151,7 @@ func (s *Service) serveOwnUsage(writer http.ResponseWriter, request *http.Reques
 	if selected.lastDay.Sub(selected.firstDay) >= maxTenantDayCount*dayDuration {
 		return status.Errorf(status.InvalidArgument, "the range from start to end may have at most %d days", maxTenantDayCount)
 	}
-	control.MarkHeavy(request.Context())
+	control.SetPriority(request.Context(), control.PriorityHeavy)
 	selected.measuresOpenDay = true
 	days := []Row{}
 	if err := s.visitRows(request.Context(), selected, func(rows []Row) error {

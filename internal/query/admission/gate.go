@@ -51,21 +51,22 @@ func (c Class) String() string { return classNames[c] }
 const (
 	// minPermitCount queries keep a tenant's workers busy at any cluster size, since each query has tasks on all of them.
 	minPermitCount = 8
-	// A query that has run for permitDuration returns its permit, but still counts as running. A few slow queries therefore do
-	// not block their class, and many of them raise its concurrency only up to getMaxRunningCount.
-	permitDuration = time.Second
+	// The further permits of a class are for the kinds of query that have fewer than maxReservedPerKind running. Queries that
+	// have become slow therefore cannot hold all permits, unless they are of many kinds.
+	maxReservedPerKind = 2
 	// ruleLimit replaces max_concurrent_queries for ClassRule.
 	ruleLimit = 64
 
 	// maxWait is the time after which a waiter is refused or deferred.
 	maxWait = 500 * time.Millisecond
-	// A class defers up to maxDeferredCount waiters, each for at most maxDeferral, unless it has refused one within overloadTime.
+	// A class defers up to maxDeferredCount waiters, unless one of those has waited for maxDeferredAge, or it has refused one
+	// within overloadTime. A deferred waiter is never refused, so only the query timeout bounds its wait.
 	maxDeferredCount = 64
-	maxDeferral      = 20 * time.Second
+	maxDeferredAge   = 2 * time.Second
 	overloadTime     = 5 * time.Second
 )
 
-// getPermitCount returns the permits of one class, for a max_concurrent_queries of limit.
+// getPermitCount returns the permits of one class that any query may take, for a max_concurrent_queries of limit.
 func getPermitCount(limit int) int { return max(limit/8, minPermitCount) }
 
 // getMaxRunningCount returns the part of limit for one class. Each of the four classes that limit covers gets a quarter. A
@@ -94,9 +95,10 @@ type classState struct {
 	// Both lists of waiters are in arrival order.
 	recentWaiters, deferredWaiters []*Ticket
 	refusalTime                    time.Time
-	// heldPermitCount counts the running queries that are younger than permitDuration.
-	heldPermitCount, runningCount int
-	isTurnOfDeferred              bool
+	runningCount                   int
+	// runningCountsByKind has no zeros.
+	runningCountsByKind map[string]int
+	isTurnOfDeferred    bool
 }
 
 // Ticket is one query's position at a Gate, from Enqueue until Release.
@@ -104,13 +106,12 @@ type Ticket struct {
 	gate        *Gate
 	tenant      string
 	class       Class
+	kind        string
 	arrivalTime time.Time
 	admitted    chan struct{}
 
 	// gate.mutex guards the other fields.
-	isShared, holdsPermit, isReleased bool
-	// permitTimer is nil while the query waits.
-	permitTimer *time.Timer
+	isShared, isRunning, isReleased bool
 }
 
 // NewGate returns a gate. getLimit returns a tenant's max_concurrent_queries, which is positive.
@@ -128,9 +129,10 @@ func NewGate(getLimit func(tenant string) int, registerer prometheus.Registerer)
 	}
 }
 
-// Enqueue adds a query of tenant. The caller must call Release on the result, whatever Wait returns.
-func (g *Gate) Enqueue(tenant string, class Class) *Ticket {
-	ticket := &Ticket{gate: g, tenant: tenant, class: class, arrivalTime: time.Now(), admitted: make(chan struct{})}
+// Enqueue adds a query of tenant. Queries with one kind are expected to become slow together. The caller must call Release
+// on the result, whatever Wait returns.
+func (g *Gate) Enqueue(tenant string, class Class, kind string) *Ticket {
+	ticket := &Ticket{gate: g, tenant: tenant, class: class, kind: kind, arrivalTime: time.Now(), admitted: make(chan struct{})}
 	limit := g.getLimit(tenant)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -167,7 +169,6 @@ func (t *Ticket) Wait(ctx context.Context) error {
 			if err := t.deferOrRefuse(); err != nil {
 				return err
 			}
-			timeout = time.After(maxDeferral)
 		}
 	}
 }
@@ -175,17 +176,18 @@ func (t *Ticket) Wait(ctx context.Context) error {
 func (t *Ticket) deferOrRefuse() error {
 	t.gate.mutex.Lock()
 	defer t.gate.mutex.Unlock()
-	if t.permitTimer != nil {
+	if t.isRunning {
 		return nil
 	}
 	state := t.gate.tenants[t.tenant]
 	class := &state.classes[t.class]
-	mayDefer := t.isShared || len(class.deferredWaiters) < maxDeferredCount && time.Since(class.refusalTime) >= overloadTime
 	// A query beyond max_concurrent_queries itself is never deferred.
-	if mayDefer && state.countRunningQueries() < state.limit && slices.Contains(class.recentWaiters, t) {
-		class.recentWaiters, class.deferredWaiters = removeTicket(class.recentWaiters, t), append(class.deferredWaiters, t)
+	if (t.isShared || class.mayDefer()) && state.countRunningQueries() < state.limit {
+		class.removeWaiter(t)
+		class.deferredWaiters = append(class.deferredWaiters, t)
 		return nil
 	}
+	class.removeWaiter(t)
 	class.refusalTime = time.Now()
 	t.gate.refusals.WithLabelValues(t.class.String()).Inc()
 	return status.Errorf(status.RateLimited, "tenant %s has %d running queries, %d of them in this query's class %q, and its "+
@@ -210,12 +212,10 @@ func (t *Ticket) Release() {
 	t.isReleased = true
 	state := t.gate.tenants[t.tenant]
 	class := &state.classes[t.class]
-	if t.permitTimer == nil {
-		class.recentWaiters, class.deferredWaiters = removeTicket(class.recentWaiters, t), removeTicket(class.deferredWaiters, t)
+	if !t.isRunning {
+		class.removeWaiter(t)
 	} else {
-		t.permitTimer.Stop()
-		class.runningCount--
-		t.returnPermit()
+		class.countRunning(t.kind, -1)
 		state.admitWaiters()
 	}
 	if state.ticketCount--; state.ticketCount == 0 {
@@ -223,33 +223,29 @@ func (t *Ticket) Release() {
 	}
 }
 
-func (t *Ticket) expirePermit() {
-	t.gate.mutex.Lock()
-	defer t.gate.mutex.Unlock()
-	if t.holdsPermit {
-		t.returnPermit()
-		t.gate.tenants[t.tenant].admitWaiters()
-	}
-}
-
 // The remaining methods require the gate's mutex.
 
-func (t *Ticket) returnPermit() {
-	if t.holdsPermit {
-		t.holdsPermit = false
-		t.gate.tenants[t.tenant].classes[t.class].heldPermitCount--
+func (s *classState) mayDefer() bool {
+	isDraining := len(s.deferredWaiters) == 0 || time.Since(s.deferredWaiters[0].arrivalTime) < maxDeferredAge
+	return isDraining && len(s.deferredWaiters) < maxDeferredCount && time.Since(s.refusalTime) >= overloadTime
+}
+
+func (s *classState) countRunning(kind string, deltaCount int) {
+	if s.runningCountsByKind == nil {
+		s.runningCountsByKind = map[string]int{}
+	}
+	s.runningCount += deltaCount
+	if s.runningCountsByKind[kind] += deltaCount; s.runningCountsByKind[kind] == 0 {
+		delete(s.runningCountsByKind, kind)
 	}
 }
 
 // admitWaiters starts all queries that the limits allow, those of the cheapest class first.
 func (s *tenantState) admitWaiters() {
 	for class := range classCount {
-		for state := &s.classes[class]; len(state.recentWaiters)+len(state.deferredWaiters) > 0 && s.canStart(class); {
-			ticket := state.takeNextWaiter()
-			state.runningCount++
-			state.heldPermitCount++
-			ticket.holdsPermit = true
-			ticket.permitTimer = time.AfterFunc(permitDuration, ticket.expirePermit)
+		for ticket := s.takeNextWaiter(class); ticket != nil; ticket = s.takeNextWaiter(class) {
+			s.classes[class].countRunning(ticket.kind, 1)
+			ticket.isRunning = true
 			close(ticket.admitted)
 		}
 	}
@@ -263,27 +259,36 @@ func (s *tenantState) countRunningQueries() (count int) {
 	return count
 }
 
-func (s *tenantState) canStart(class Class) bool {
-	limit, totalCount := ruleLimit, 0
+// takeNextWaiter removes and returns the next waiter of class that may start, or nil. The newest recent one and the oldest
+// deferred one take turns.
+func (s *tenantState) takeNextWaiter(class Class) *Ticket {
+	state, limit, totalCount := &s.classes[class], ruleLimit, 0
 	if class != ClassRule {
 		limit, totalCount = s.limit, s.countRunningQueries()
 	}
-	state := &s.classes[class]
-	return totalCount < limit && state.runningCount < getMaxRunningCount(limit) && state.heldPermitCount < getPermitCount(limit)
-}
-
-// takeNextWaiter removes and returns the newest recent waiter and the oldest deferred one, in turns.
-func (s *classState) takeNextWaiter() (next *Ticket) {
-	s.isTurnOfDeferred = len(s.recentWaiters) == 0 || len(s.deferredWaiters) > 0 && !s.isTurnOfDeferred
-	if s.isTurnOfDeferred {
-		next, s.deferredWaiters = s.deferredWaiters[0], s.deferredWaiters[1:]
-	} else {
-		last := len(s.recentWaiters) - 1
-		next, s.recentWaiters = s.recentWaiters[last], s.recentWaiters[:last]
+	if totalCount >= limit || state.runningCount >= getMaxRunningCount(limit) {
+		return nil
 	}
+	mayStart := func(ticket *Ticket) bool {
+		return state.runningCount < getPermitCount(limit) || state.runningCountsByKind[ticket.kind] < maxReservedPerKind
+	}
+	var next *Ticket
+	for _, ticket := range slices.Backward(state.recentWaiters) {
+		if mayStart(ticket) {
+			next = ticket
+			break
+		}
+	}
+	if index := slices.IndexFunc(state.deferredWaiters, mayStart); index >= 0 {
+		if state.isTurnOfDeferred = next == nil || !state.isTurnOfDeferred; state.isTurnOfDeferred {
+			next = state.deferredWaiters[index]
+		}
+	}
+	state.removeWaiter(next)
 	return next
 }
 
-func removeTicket(tickets []*Ticket, removed *Ticket) []*Ticket {
-	return slices.DeleteFunc(tickets, func(ticket *Ticket) bool { return ticket == removed })
+func (s *classState) removeWaiter(removed *Ticket) {
+	isRemoved := func(ticket *Ticket) bool { return ticket == removed }
+	s.recentWaiters, s.deferredWaiters = slices.DeleteFunc(s.recentWaiters, isRemoved), slices.DeleteFunc(s.deferredWaiters, isRemoved)
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,7 +21,7 @@ func runWithGate(t *testing.T, limit int, test func(*testing.T, *Gate)) {
 
 func enqueueMany(gate *Gate, tenant string, class Class, count int) (tickets []*Ticket) {
 	for range count {
-		tickets = append(tickets, gate.Enqueue(tenant, class))
+		tickets = append(tickets, gate.Enqueue(tenant, class, ""))
 	}
 	return tickets
 }
@@ -79,7 +80,7 @@ func runQueries(t *testing.T, gate *Gate, count int, interval, runTime time.Dura
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
 	for range count {
-		ticket := gate.Enqueue("acme", ClassSearch)
+		ticket := gate.Enqueue("acme", ClassSearch, "")
 		queries.Go(func() {
 			defer ticket.Release()
 			err, waits := ticket.Wait(t.Context()), &result.admissionWaits
@@ -113,26 +114,32 @@ func TestLastingOverloadHasQuickAnswersAndRefusalsAndLeavesNoTrace(t *testing.T)
 	})
 }
 
-func TestSlowQueriesRaiseTheConcurrencyOnlyToTheShareOfTheirClass(t *testing.T) {
+func TestSlowKindsOfQueryLeavePermitsForAnother(t *testing.T) {
 	runWithGate(t, defaultLimit, func(t *testing.T, gate *Gate) {
-		tickets := enqueueMany(gate, "acme", ClassSearch, 100)
-		require.Equal(t, minPermitCount, countAdmitted(tickets))
-		time.Sleep(time.Hour)
-		require.Equal(t, defaultLimit/4, countAdmitted(tickets))
+		var slowTickets []*Ticket
+		for index := range 400 {
+			slowTickets = append(slowTickets, gate.Enqueue("acme", ClassSearch, strconv.Itoa(index/100)))
+		}
+		require.Equal(t, minPermitCount+3*maxReservedPerKind, countAdmitted(slowTickets))
+		quick := runQueries(t, gate, 100, 100*time.Millisecond, 150*time.Millisecond)
+		require.Equal(t, 100, len(quick.admissionWaits))
+		require.Equal(t, 0, slices.Max(quick.admissionWaits))
 	})
 }
 
-func TestWaiterIsRefusedAfterABoundedTimeButARuleIsNot(t *testing.T) {
+func TestRefusalsAreQuickWhileNoQueryFinishes(t *testing.T) {
 	runWithGate(t, defaultLimit, func(t *testing.T, gate *Gate) {
-		rules := enqueueMany(gate, "acme", ClassRule, 100)
-		enqueueMany(gate, "acme", ClassSearch, 100)
-		time.Sleep(time.Minute)
-		startTime := time.Now()
-		err := gate.Enqueue("acme", ClassSearch).Wait(t.Context())
-		require.ErrorCode(t, err, status.RateLimited)
-		require.ErrorContains(t, err, "max_concurrent_queries")
-		require.Equal(t, maxWait+maxDeferral, time.Since(startTime))
+		stalled := runQueries(t, gate, 180, time.Second/6, time.Minute)
+		// Those that arrive within maxDeferredAge of the first waiter are deferred.
+		if len(stalled.admissionWaits) > minPermitCount+12 || slices.Max(stalled.refusalWaits) != maxWait {
+			t.Errorf("%d queries were admitted, and a refusal took %s", len(stalled.admissionWaits), slices.Max(stalled.refusalWaits))
+		}
+	})
+}
 
+func TestRuleIsNeverRefused(t *testing.T) {
+	runWithGate(t, 1, func(t *testing.T, gate *Gate) {
+		rules := enqueueMany(gate, "acme", ClassRule, 100)
 		time.AfterFunc(time.Hour, func() {
 			for _, ticket := range rules[:99] {
 				ticket.Release()
@@ -165,7 +172,7 @@ func TestRandomTrafficStaysWithinTheLimitAndLeavesNoState(t *testing.T) {
 			peakCount := 0
 			for range 2000 {
 				if random.IntN(3) > 0 || len(tickets) == 0 {
-					tickets = append(tickets, gate.Enqueue("acme", Class(random.IntN(int(ClassRule)))))
+					tickets = append(tickets, gate.Enqueue("acme", Class(random.IntN(int(ClassRule))), strconv.Itoa(random.IntN(100))))
 				} else {
 					index := random.IntN(len(tickets))
 					tickets[index].Release()
@@ -186,9 +193,11 @@ func TestRandomTrafficStaysWithinTheLimitAndLeavesNoState(t *testing.T) {
 
 func TestQueryBeyondTheTenantsLimitIsNotDeferred(t *testing.T) {
 	runWithGate(t, 1, func(t *testing.T, gate *Gate) {
-		gate.Enqueue("acme", ClassLong)
+		gate.Enqueue("acme", ClassLong, "")
 		startTime := time.Now()
-		require.ErrorCode(t, gate.Enqueue("acme", ClassSearch).Wait(t.Context()), status.RateLimited)
+		err := gate.Enqueue("acme", ClassSearch, "").Wait(t.Context())
+		require.ErrorCode(t, err, status.RateLimited)
+		require.ErrorContains(t, err, "max_concurrent_queries")
 		require.Equal(t, maxWait, time.Since(startTime))
 	})
 }

@@ -69,7 +69,7 @@ type query struct {
 	scannedBytes atomic.Int64
 	// isFinished exempts the work that keeps the values of the query's context, such as an open tail.
 	isFinished atomic.Bool
-	isHeavy    atomic.Bool
+	priority   atomic.Uint32
 }
 
 type queryKey struct{}

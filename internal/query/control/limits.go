@@ -63,15 +63,29 @@ func AddScannedBytes(ctx context.Context, byteCount int64) error {
 	return err
 }
 
-// MarkHeavy records that the query of ctx, if there is one, may take far longer than a search. Its tasks then yield to searches.
-func MarkHeavy(ctx context.Context) {
+// Priority orders the tasks of one tenant's queries. Its values are sent between nodes.
+type Priority uint32
+
+// The priorities.
+const (
+	PriorityNormal Priority = iota
+	// PriorityHeavy is for a query that may take far longer than a search. Its tasks yield to searches.
+	PriorityHeavy
+	// PriorityUrgent is for a search of some seconds of data. Its tasks overtake the queued ones of searches.
+	PriorityUrgent
+)
+
+// SetPriority sets the priority of the query of ctx, if there is one.
+func SetPriority(ctx context.Context, priority Priority) {
 	if running := getRunningQuery(ctx); running != nil {
-		running.isHeavy.Store(true)
+		running.priority.Store(uint32(priority))
 	}
 }
 
-// IsHeavy reports whether MarkHeavy was called for the running query of ctx.
-func IsHeavy(ctx context.Context) bool {
-	running := getRunningQuery(ctx)
-	return running != nil && running.isHeavy.Load()
+// GetPriority returns the priority of the running query of ctx.
+func GetPriority(ctx context.Context) Priority {
+	if running := getRunningQuery(ctx); running != nil {
+		return Priority(running.priority.Load())
+	}
+	return PriorityNormal
 }

@@ -25,6 +25,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/control"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/version"
@@ -32,9 +33,6 @@ import (
 
 // Feature covers MethodRunQuery and MethodSendQueryChunk. Without it, each node runs the queries that it receives.
 var Feature = version.Feature{Name: "forwarding of queries to their tenant's owner", Version: 3}
-
-// minHedgeDelay is the least time after which a query of admission.ClassNarrow is also sent to the next owner.
-const minHedgeDelay = 500 * time.Millisecond
 
 // Query is everything that determines the response to an authorized read request. The owner gets no credential and no context
 // value. Equal values may share one response.
@@ -47,8 +45,9 @@ type Query struct {
 	Form       string          `cbor:"5,keyasint,omitempty"`
 	Header     string          `cbor:"6,keyasint,omitempty"`
 	Class      admission.Class `cbor:"7,keyasint,omitempty"`
-	// IsHeavy is as in control.MarkHeavy.
-	IsHeavy bool `cbor:"8,keyasint,omitempty"`
+	// Kind is as in admission.Gate.Enqueue.
+	Kind     string           `cbor:"8,keyasint,omitempty"`
+	Priority control.Priority `cbor:"9,keyasint,omitempty"`
 }
 
 // Chunk is a part of a response. Its receiver must not modify it.
@@ -124,6 +123,7 @@ func (s *Service) Run(ctx context.Context, query Query, actor string, write Chun
 	}
 	call := &hedgedCall{
 		service: s, query: query, actor: actor, write: write, targets: append(slices.Clip(targets), s.config.Self),
+		startTime: time.Now(),
 	}
 	// A target is left only if it fails, is silent or is known to be slow. A long wait at its gate is no reason: a hedge would
 	// open a second gate in each overload. Only the cheapest class is hedged when it is merely late.
@@ -134,85 +134,6 @@ func (s *Service) Run(ctx context.Context, query Query, actor string, write Chun
 		request.Latency = &s.narrowLatency
 	}
 	return peer.Call(ctx, s.config.Peers, request, call.runAttempt)
-}
-
-// hedgedCall holds the attempts of one call of Run. The first attempt that has a chunk is the winner, and provides all chunks.
-type hedgedCall struct {
-	service *Service
-	query   Query
-	actor   string
-	write   ChunkWriter
-	targets []model.Peer
-
-	mutex        sync.Mutex
-	winner       *model.Peer
-	runningCount int
-}
-
-// queryError is the answer of a node that has run or refused the query. Other nodes would only repeat it.
-type queryError struct{ error }
-
-func (e queryError) Unwrap() error { return e.error }
-
-var errHedgeLost = status.Errorf(status.Canceled, "another node has answered the query")
-
-func (c *hedgedCall) isRetryable(err error) bool {
-	_, isFinal := errors.AsType[queryError](err)
-	return !isFinal
-}
-
-// tryWin reports whether target provides the response.
-func (c *hedgedCall) tryWin(target *model.Peer) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.winner == nil {
-		c.winner = target
-	}
-	return c.winner == target
-}
-
-func (c *hedgedCall) runAttempt(ctx context.Context, targetIndex int) (last Chunk, err error) {
-	target := &c.targets[targetIndex]
-	write := func(ctx context.Context, chunk Chunk) error {
-		if !c.tryWin(target) {
-			return errHedgeLost
-		}
-		return c.write(ctx, chunk)
-	}
-	c.mutex.Lock()
-	isHedge, isDecided := c.runningCount > 0, c.winner != nil
-	c.runningCount++
-	c.mutex.Unlock()
-	switch {
-	case isDecided:
-		err = errHedgeLost
-	case targetIndex == len(c.targets)-1:
-		if last, err = c.service.owner.submit(ctx, c.query, c.actor, write); err != nil {
-			err = queryError{err}
-		}
-	default:
-		last, err = c.service.runRemotely(ctx, *target, runRequest{Query: c.query, Actor: c.actor}, write)
-	}
-	if err == nil && c.tryWin(target) {
-		return last, nil
-	}
-	c.mutex.Lock()
-	c.runningCount--
-	winner, hasOtherAttempt := c.winner, c.runningCount > 0
-	c.mutex.Unlock()
-	switch {
-	case winner == target:
-		// The client has a part of this response, so no other node can complete it.
-		return Chunk{}, queryError{err}
-	case winner != nil:
-		// An error would end the winner too.
-		<-ctx.Done()
-		return Chunk{}, errHedgeLost
-	case isHedge && hasOtherAttempt && status.GetCode(err) == status.RateLimited:
-		// The refusal of a hedge must not end a query that may have started.
-		return Chunk{}, status.Errorf(status.RateLimited, "%s", err)
-	}
-	return Chunk{}, err
 }
 
 // runRemotely does not call write after it has returned.

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/wait"
 )
 
 type testNode struct {
@@ -123,6 +124,23 @@ func TestRefusedHedgeDoesNotEndAStartedQuery(t *testing.T) {
 	last, err := receiver.Run(t.Context(), Query{Tenant: "acme", Class: admission.ClassNarrow}, "", nil)
 	require.NoError(t, err)
 	require.Equal(t, "late", string(last.Body))
+}
+
+func TestOwnerThatBecomesSlowKeepsItsLongQuery(t *testing.T) {
+	owner, successor, receiver := startNodes(t)
+	var hedgeCount atomic.Int64
+	successor.SetExecutor(func(context.Context, Execution) (Chunk, error) {
+		hedgeCount.Add(1)
+		return Chunk{}, nil
+	})
+	owner.SetExecutor(func(ctx context.Context, _ Execution) (Chunk, error) {
+		wait.Sleep(ctx, maxHedgeAge)
+		receiver.config.Peers.Eject(owner.config.Self, 3)
+		wait.Sleep(ctx, 6*failurePollInterval)
+		return Chunk{Body: []byte("owner")}, nil
+	})
+	require.Equal(t, "owner", require.Value(readResponse(t.Context(), receiver.Service, "", nil)))
+	require.Equal(t, 0, hedgeCount.Load())
 }
 
 func TestClientThatLeavesEndsTheQueryOnTheOwner(t *testing.T) {

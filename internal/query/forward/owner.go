@@ -27,7 +27,7 @@ const (
 // Execution is an admitted query.
 type Execution struct {
 	Query Query
-	// Actor and ArrivalTime are those of the first request.
+	// Actor is that of the first request, and ArrivalTime that of the last.
 	Actor       string
 	ArrivalTime time.Time
 	// Write takes the chunks before the last one. It fails when no client remains.
@@ -64,6 +64,8 @@ type execution struct {
 	cancel context.CancelFunc
 	// requests holds those that have not left. The owner's mutex guards it.
 	requests []*request
+	// arrivalTime is that of the last request. The owner's mutex guards it until the execution starts.
+	arrivalTime time.Time
 
 	// last and err are set when finished is closed.
 	finished chan struct{}
@@ -138,15 +140,15 @@ func (o *owner) addRequest(query Query, actor string, added *request) (*executio
 	}
 	o.countQueuedRequests(query, 1)
 	if shared := o.waiting[query]; shared != nil {
-		shared.requests = append(shared.requests, added)
+		shared.requests, shared.arrivalTime = append(shared.requests, added), time.Now()
 		shared.ticket.MarkShared()
 		o.sharedCount.Inc()
 		return shared, nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	created := &execution{
-		query: query, ticket: o.gate.Enqueue(query.Tenant, query.Class), cancel: cancel,
-		requests: []*request{added}, finished: make(chan struct{}),
+		query: query, ticket: o.gate.Enqueue(query.Tenant, query.Class, query.Kind), cancel: cancel,
+		requests: []*request{added}, arrivalTime: time.Now(), finished: make(chan struct{}),
 	}
 	o.waiting[query] = created
 	go o.runExecution(ctx, created, actor)
@@ -188,14 +190,13 @@ func (o *owner) runExecution(ctx context.Context, shared *execution, actor strin
 	defer close(shared.finished)
 	defer shared.ticket.Release()
 	defer recovery.RecoverTo(&shared.err)
-	arrivalTime := time.Now()
 	shared.err = shared.ticket.Wait(ctx)
 	o.mutex.Lock()
 	o.stopJoining(shared)
 	o.mutex.Unlock()
 	if shared.err == nil {
 		shared.last, shared.err = (*o.execute.Load())(ctx, Execution{
-			Query: shared.query, Actor: actor, ArrivalTime: arrivalTime, ReleasePermit: shared.ticket.Release,
+			Query: shared.query, Actor: actor, ArrivalTime: shared.arrivalTime, ReleasePermit: shared.ticket.Release,
 			Write: func(ctx context.Context, chunk Chunk) error { return o.deliverChunk(ctx, shared, chunk) },
 		})
 	}

@@ -96,7 +96,7 @@ func TestStalledClientDelaysASharedResponseOnlyBriefly(t *testing.T) {
 		service := newLocalService(func(ctx context.Context, execution Execution) (Chunk, error) {
 			return writeChunks(ctx, execution, "a", "b", "c")
 		})
-		time.AfterFunc(time.Second, service.config.Gate.Enqueue("acme", admission.ClassSearch).Release)
+		time.AfterFunc(time.Second, service.config.Gate.Enqueue("acme", admission.ClassSearch, "").Release)
 		stalledErrors := make(chan error, 1)
 		go func() {
 			_, err := readResponse(t.Context(), service, "", func(ctx context.Context) { <-ctx.Done() })
@@ -112,7 +112,7 @@ func TestStalledClientDelaysASharedResponseOnlyBriefly(t *testing.T) {
 func TestQueueOfOneClassIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newLocalService(func(context.Context, Execution) (Chunk, error) { return Chunk{}, nil })
-		time.AfterFunc(time.Second, service.config.Gate.Enqueue("acme", admission.ClassSearch).Release)
+		time.AfterFunc(time.Second, service.config.Gate.Enqueue("acme", admission.ClassSearch, "").Release)
 		var clients sync.WaitGroup
 		for range maxQueueBytes / requestBytes {
 			clients.Go(func() {

@@ -90,7 +90,7 @@ func (s *scatter[Parameters, Result]) runHedged(ctx context.Context, planned bat
 	start := time.Now()
 	defer func() {
 		s.durations.addSample(time.Since(start), s.sumWeights(planned.indexes))
-		if !s.query.isHeavy {
+		if !s.query.isHeavy() {
 			s.query.coordinator.taskLatency.AddSample(time.Now(), min(time.Since(start), maxHedgeDelay))
 		}
 	}()

@@ -137,7 +137,7 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 	err := errOutdatedDeletions
 	for errors.Is(err, errOutdatedDeletions) {
 		query = &Query{
-			coordinator: c, tenant: request.Tenant, isHeavy: control.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
+			coordinator: c, tenant: request.Tenant, priority: control.GetPriority(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
 			deletions: c.GetDeletions(request.Tenant),
 		}
 		if len(request.Exclusions) > 0 {

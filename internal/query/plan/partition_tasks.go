@@ -44,6 +44,7 @@ type partitionRequest[Parameters any] struct {
 	QueryBytes int64                   `cbor:"2,keyasint"`
 	Deletions  model.Deletions         `cbor:"3,keyasint,omitempty"`
 	Parameters Parameters              `cbor:"4,keyasint"`
+	Priority   control.Priority        `cbor:"5,keyasint,omitempty"`
 }
 
 type partitionReply[Result any] struct {
@@ -67,7 +68,7 @@ type PartitionScan struct {
 func (q *Query) NewPartitionScan(timeRange model.TimeRange) *PartitionScan {
 	config := &q.coordinator.config
 	current := config.Rings.Current()
-	if config.UsesPartitionTasks == nil || q.isHeavy || q.view != nil || current == nil || !quorum.CanDivideListing(current, q.tenant) {
+	if config.UsesPartitionTasks == nil || q.isHeavy() || q.view != nil || current == nil || !quorum.CanDivideListing(current, q.tenant) {
 		return nil
 	}
 	partitions := current.GetReadSet(q.tenant)
@@ -91,7 +92,7 @@ func ScatterToPartitions[Parameters, Result any](ctx context.Context, scan *Part
 	query, router := scan.query, scan.query.newRouter()
 	request := partitionRequest[Parameters]{
 		Listing:    quorum.PartitionRequest{RingVersion: scan.ring.Version, Tenant: query.tenant, TimeRange: scan.timeRange},
-		QueryBytes: query.compiledBytes, Parameters: parameters,
+		QueryBytes: query.compiledBytes, Parameters: parameters, Priority: query.priority,
 	}
 	for _, deletion := range query.deletions {
 		if deletion.TimeRange.Overlaps(scan.timeRange) {
@@ -214,7 +215,8 @@ func HandlePartitionTasks[Parameters, Result any](c *Coordinator, server *transp
 				return nil, status.Errorf(status.RateLimited, "the node has no memory for a list of %d records", len(records))
 			}
 			query := &Query{
-				coordinator: c, tenant: tenant, deletions: request.Deletions, compiledBytes: request.QueryBytes, startTime: time.Now(), result: result,
+				coordinator: c, tenant: tenant, deletions: request.Deletions, compiledBytes: request.QueryBytes, priority: request.Priority,
+				startTime: time.Now(), result: result,
 			}
 			reply.Result, err = handle(ctx, query, c.snapshots.NewRecordTracker(request.Listing.TimeRange, records), request.Parameters)
 			manager.AddUnreservedBytes(-query.overcommitBytes)

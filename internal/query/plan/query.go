@@ -19,6 +19,8 @@ import (
 const (
 	// maxSearchAge is the age from which the tasks of a heavy query run in the class sched.Scan.
 	maxSearchAge = time.Second
+	// urgentLead is the wait of other tasks up to which an urgent one overtakes them. It bounds their delay by a flood of those.
+	urgentLead = 3 * time.Second
 	// scanTimePerWeight is several times the CPU time, so that the short round trips of a count do not each wait behind a scan.
 	scanTimePerWeight = 4 * time.Nanosecond
 	// unaccountedResultBytes is the size of a result that the reservation of its HTTP request covers.
@@ -35,7 +37,7 @@ type Query struct {
 	coordinator   *Coordinator
 	tenant        string
 	deletions     model.Deletions
-	isHeavy       bool
+	priority      control.Priority
 	compiledBytes int64
 	startTime     time.Time
 	result        *memory.Reservation
@@ -230,15 +232,19 @@ func (q *Query) ListUnpublished(ctx context.Context, timeRange model.TimeRange, 
 	}
 }
 
+func (q *Query) isHeavy() bool { return q.priority == control.PriorityHeavy }
+
 // getHeader returns the header of a task of the given weight. Its priority is the time by which it should finish, so that
 // within a tenant a small task overtakes a large one, but not one that has waited for longer than it takes.
 func (q *Query) getHeader(weight int64) wire.Header {
 	age := time.Since(q.startTime)
 	deadline := q.coordinator.config.Clock.Now().Add(time.Duration(weight)*scanTimePerWeight - min(age, maxSearchAge))
-	if q.isHeavy {
+	if q.isHeavy() {
 		deadline = deadline.Add(q.coordinator.config.Timeout)
+	} else if q.priority == control.PriorityUrgent {
+		deadline = deadline.Add(-urgentLead)
 	}
-	return wire.Header{Tenant: q.tenant, Priority: deadline.UnixNano(), QueryBytes: q.compiledBytes, IsHeavy: q.isHeavy && age > maxSearchAge}
+	return wire.Header{Tenant: q.tenant, Priority: deadline.UnixNano(), QueryBytes: q.compiledBytes, IsHeavy: q.isHeavy() && age > maxSearchAge}
 }
 
 func (q *Query) addStatistics(added wire.Statistics) {
