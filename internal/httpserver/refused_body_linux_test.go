@@ -18,8 +18,9 @@ import (
 
 // uploadResult describes a request's connection after its handler.
 type uploadResult struct {
-	connection  *connection
-	bufferBytes int
+	connection   *connection
+	bufferBytes  int
+	isPrefetched bool
 }
 
 // startRefusingServer reads the bodies of the path /accept, and refuses all others.
@@ -31,6 +32,7 @@ func startRefusingServer(t *testing.T, certificateFile string) (address string, 
 	results = make(chan uploadResult, 1)
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		result := uploadResult{connection: request.Context().Value(connectionKey{}).(*connection)}
+		result.isPrefetched = IsBodyPrefetched(request)
 		if request.URL.RawQuery == "close" {
 			CloseAfterResponse(writer, request)
 		}
@@ -60,10 +62,10 @@ func TestRepeatedRefusalsLeaveTheirBodiesUnsentAndDeliverTheirStatus(t *testing.
 	body := make([]byte, 240<<10)
 	for _, protocol := range []string{"HTTP/1", "HTTP/1 with TLS", "HTTP/2"} {
 		t.Run(protocol, func(t *testing.T) {
-			transport, scheme, certificateFile, maxBytes := &http.Transport{}, "http", "", int64(3*smallBufferBytes)
+			transport, scheme, certificateFile, maxBytes := &http.Transport{}, "http", "", int64(32<<10)
 			switch protocol {
 			case "HTTP/1 with TLS":
-				scheme, certificateFile, maxBytes = "https", filepath.Join(t.TempDir(), "certificate"), 8*smallBufferBytes
+				scheme, certificateFile, maxBytes = "https", filepath.Join(t.TempDir(), "certificate"), 48<<10
 				transport = writeCertificate(t, certificateFile)
 				transport.ForceAttemptHTTP2 = false
 			case "HTTP/2":
@@ -108,7 +110,7 @@ func TestSingleRefusalReachesAClientThatFirstSendsItsWholeBody(t *testing.T) {
 
 func TestSmallReceiveBufferGrowsForAnAcceptedBody(t *testing.T) {
 	address, results := startRefusingServer(t, "")
-	client := &http.Client{Transport: &http.Transport{}}
+	client := &http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}}
 	defer client.CloseIdleConnections()
 	upload := func(path string, byteCount int) (bufferBytes int) {
 		response, err := client.Post("http://"+address+path, "", bytes.NewReader(make([]byte, byteCount)))
@@ -117,9 +119,16 @@ func TestSmallReceiveBufferGrowsForAnAcceptedBody(t *testing.T) {
 		return (<-results).bufferBytes
 	}
 	defaultBytes := upload("/accept?close", 1)
+	checkRefusal := func() {
+		t.Helper()
+		// The kernel enlarges a buffer that the packets of one window do not fit.
+		if actual := upload("/", 1<<20); actual > defaultBytes/2 {
+			t.Errorf("expected a buffer of about %d bytes, actual %d", smallBufferBytes, actual)
+		}
+	}
 	upload("/", 1<<20)
 	upload("/", 1<<20)
-	require.Equal(t, smallBufferBytes, upload("/", 1<<20))
+	checkRefusal()
 	if actual := upload("/accept", 1); actual < defaultBytes {
 		t.Errorf("expected a buffer of %d bytes, actual %d", defaultBytes, actual)
 	}
@@ -127,5 +136,17 @@ func TestSmallReceiveBufferGrowsForAnAcceptedBody(t *testing.T) {
 		t.Errorf("expected the buffer to grow beyond %d bytes, actual %d", defaultBytes, actual)
 	}
 	upload("/accept?close", 1)
-	require.Equal(t, smallBufferBytes, upload("/", 1<<20))
+	checkRefusal()
+}
+
+func TestOnlyAReusedConnectionIsPrefetchedAmongSmallBuffers(t *testing.T) {
+	address, results := startRefusingServer(t, "")
+	client := &http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}}
+	defer client.CloseIdleConnections()
+	for index, path := range []string{"/", "/", "/accept", "/accept"} {
+		response, err := client.Post("http://"+address+path, "", bytes.NewReader(make([]byte, 1<<20)))
+		require.NoError(t, err)
+		response.Body.Close()
+		require.Equal(t, index == 3, (<-results).isPrefetched)
+	}
 }

@@ -10,7 +10,7 @@ import (
 
 func TestOnlyExcessPushesAreRefusedEarlyInALastingOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const timeout = 2500 * time.Millisecond
+		const timeout = 2400 * time.Millisecond
 		window := NewWindow(100, time.Second)
 		requireWait := func(isExcess bool, expected time.Duration) {
 			t.Helper()
@@ -21,7 +21,7 @@ func TestOnlyExcessPushesAreRefusedEarlyInALastingOverload(t *testing.T) {
 		}
 		requireWait(false, 0)
 		requireWait(true, timeout)
-		requireWait(true, timeout*3/10)
+		requireWait(true, timeout/4)
 		requireWait(false, timeout)
 		time.Sleep(overloadDuration)
 		requireWait(true, timeout)
@@ -32,7 +32,7 @@ const (
 	modelServiceTime = 10 * time.Millisecond
 	modelPushBytes   = 100 << 10
 	modelLoadTime    = 30 * time.Second
-	modelTimeout     = 2500 * time.Millisecond
+	modelTimeout     = 3200 * time.Millisecond
 )
 
 // windowModel is a Window before a server that stores one push in each modelServiceTime.
@@ -197,5 +197,67 @@ func TestUploadsFillTheQueueOnlyWhilePushesAreVeryLate(t *testing.T) {
 		checkUpload(time.Second, false)
 		time.Sleep(congestionDuration)
 		checkUpload(time.Millisecond, true)
+	})
+}
+
+func TestOverloadRefusesTheUnsentBodiesFirst(t *testing.T) {
+	runWindowModel(t, func(t *testing.T, m *windowModel) {
+		request := excessRequest
+		m.startFlow(t, request, 2, 0)
+		time.Sleep(5 * time.Second)
+		request.IsPrefetched = true
+		prefetched := m.startFlow(t, request, 0.7, 0)
+		m.running.Wait()
+		if count := prefetched.refusedCount.Load() + prefetched.timeoutCount.Load(); count > 0 {
+			t.Errorf("%d prefetched pushes were refused", count)
+		}
+	})
+}
+
+func TestFluctuatingOverloadKeepsAShortQueue(t *testing.T) {
+	runWindowModel(t, func(t *testing.T, m *windowModel) {
+		m.window.overloadTime = time.Now().Add(-overloadDuration)
+		m.startFlow(t, excessRequest, 1.2, 0)
+		maxWaiterCount := 0
+		for range modelLoadTime / modelServiceTime {
+			time.Sleep(modelServiceTime)
+			_, waiterCount := m.window.GetUsage()
+			maxWaiterCount = max(maxWaiterCount, waiterCount)
+		}
+		m.running.Wait()
+		if actual := time.Duration(maxWaiterCount) * modelServiceTime; actual > maxQueueTime*7/8 {
+			t.Errorf("the queue had %s of work", actual)
+		}
+	})
+}
+
+func TestCongestedLinkShrinksTheWindowUntilItsReportsEnd(t *testing.T) {
+	runWindowModel(t, func(t *testing.T, m *windowModel) {
+		m.startFlow(t, excessRequest, 0.9, 0)
+		for range 20 {
+			time.Sleep(100 * time.Millisecond)
+			m.window.ReportLinkCongestion()
+		}
+		congestedBytes, _ := m.window.GetUsage()
+		m.running.Wait()
+		if finalBytes, _ := m.window.GetUsage(); congestedBytes != minYieldBytes || finalBytes < m.window.minBytes {
+			t.Errorf("the limit is %d bytes during the congestion, and %d after it", congestedBytes, finalBytes)
+		}
+	})
+}
+
+func TestPushesThatArriveInAPauseOfTheProcessAreAdmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pauseTime = 20 * time.Second
+		window, request := NewBurstWindow(4*modelPushBytes, testTargetDelay), excessRequest
+		request.Bytes = modelPushBytes
+		window.Acquire(t.Context(), request, 0)
+		time.Sleep(pauseTime)
+		window.Release(request, pauseTime)
+		for index := range 1000 {
+			if _, isAdmitted := window.AdmitUpload(request); !isAdmitted {
+				t.Fatalf("push %d is refused", index)
+			}
+		}
 	})
 }

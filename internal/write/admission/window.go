@@ -14,6 +14,8 @@ const baseLatencyPeriod = 30 * time.Second
 const (
 	yieldFactor   = 2
 	minYieldBytes = 32 << 10
+	// The limit does not grow for linkReportLifetime after ReportLinkCongestion, which outlasts the time between two reports.
+	linkReportLifetime = 150 * time.Millisecond
 )
 
 // Window is the flow control of pushes. It bounds the bytes that one node has in progress anywhere in the cluster. Under
@@ -45,6 +47,8 @@ type Window struct {
 	periodStart   time.Time
 	// overloadTime is when a push was last refused, and congestionTime when one last made the limit yield.
 	overloadTime, congestionTime time.Time
+	// resumeTime is the end of the last pause, and linkReportTime the time of the last ReportLinkCongestion.
+	resumeTime, linkReportTime time.Time
 }
 
 // WindowRequest describes one push.
@@ -57,6 +61,8 @@ type WindowRequest struct {
 	Priority float64
 	// IsExcess means that the tenant is above its baseline.
 	IsExcess bool
+	// IsPrefetched means that the body crosses the link even if the push is refused, unlike those of most other pushes.
+	IsPrefetched bool
 }
 
 // NewWindow returns a window whose limit starts at minBytes.
@@ -92,24 +98,43 @@ func (w *Window) GetBaseLatency() time.Duration {
 func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	now := time.Now()
+	w.advance(now)
 	if latency > 0 {
 		// A push can wait for the whole of one sync before its own begins, so twice the base is no queueing yet.
 		switch delay := latency - 2*min(w.baseLatencies[0], w.baseLatencies[1], w.targetDelay*5); {
 		case w.isForBursts && delay > yieldFactor*w.targetDelay:
-			w.congestionTime = time.Now()
+			w.congestionTime = now
 			w.limitBytes = max(w.limitBytes-request.Bytes/2, min(minYieldBytes, w.minBytes))
+		case now.Sub(w.linkReportTime) < linkReportLifetime:
 		case w.limitBytes < w.minBytes:
-			w.limitBytes = min(w.limitBytes+request.Bytes/2, w.minBytes)
+			w.limitBytes = min(w.limitBytes+request.Bytes/4, w.minBytes)
 		case delay > w.targetDelay:
 			w.limitBytes = max(w.limitBytes-request.Bytes/2, w.minBytes)
 		case w.waiterCount > 0:
 			w.limitBytes += request.Bytes / 2
 		}
 	}
-	w.released.advance(time.Now())
 	w.released.addBytes(request.Bytes)
 	w.addBytes(request.Tenant, -request.Bytes)
 	w.grantWaiters()
+}
+
+// ReportLinkCongestion shrinks the limit by a quarter, from at most its initial size. The queue of a link overflows before the latency
+// of pushes reaches the target, and the lost packets delay all tenants by retransmission timeouts.
+func (w *Window) ReportLinkCongestion() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.linkReportTime = time.Now()
+	w.congestionTime = w.linkReportTime
+	w.limitBytes = max(min(w.limitBytes, w.minBytes)*3/4, min(minYieldBytes, w.minBytes))
+}
+
+// IsInUse reports whether a push is in progress, or has been recently.
+func (w *Window) IsInUse() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.heldBytes > 0 || time.Since(w.released.updateTime) < minPauseTime
 }
 
 // RecordLatency offers the whole latency of a stored push as the base. Any other push may have waited for no disk, and would

@@ -6,21 +6,33 @@ import (
 	"time"
 )
 
+// A queue is bounded by the time that its pushes would take at the measured throughput.
 const (
-	// A window is overloaded for overloadDuration after each push that it refuses.
-	overloadDuration = 2 * time.Second
-	// A queue may hold maxQueueTime of work at the peak throughput, so that a failover refuses nothing. Under overload, a long queue
-	// gains no throughput, so that for excess pushes holds overloadQueueTime of work.
-	maxQueueTime      = 2 * time.Second
-	overloadQueueTime = 400 * time.Millisecond
-	// The throughput shows the capacity only once the first waiter has waited for minStandingTime.
+	// maxQueueTime applies to the peak throughput, so that a failover refuses nothing. For excess pushes, a refusal halves it, and it
+	// returns over recoveryTime. A fluctuating overload would otherwise fill it again and again, and its last pushes would time out.
+	maxQueueTime = 2 * time.Second
+	recoveryTime = 20 * time.Second
+
+	// A window is overloaded for overloadDuration after each refusal. A long queue then gains no throughput, so excess pushes get
+	// overloadQueueTime. Prefetched ones get more, so that the refusals fall on pushes whose bodies they keep off the link.
+	overloadDuration    = 2 * time.Second
+	overloadQueueTime   = 400 * time.Millisecond
+	prefetchedQueueTime = 650 * time.Millisecond
+
+	// Before an overload, no bound applies until a push has waited for maxStallTime, which outlasts the detection of a silent node.
+	// For bursts, it applies from minStandingTime, when the throughput shows the capacity, or during congestion.
+	maxStallTime    = 2500 * time.Millisecond
 	minStandingTime = 500 * time.Millisecond
-	// Uploads count as queued for congestionDuration after a push of a burst was very late. They may then be slow because they fill the
-	// link. Otherwise they fill at most maxUploadShare of a queue, so slow clients cannot leave the window unused.
+	// If pushes are in progress, minPauseTime without an event suggests a pause of the process. No bound applies for maxStallTime after it.
+	minPauseTime = time.Second
+
+	// Uploads count as queued for congestionDuration after a sign of congestion, since they may be what fills the link. Otherwise
+	// they fill at most maxUploadShare of a queue, so slow clients cannot leave the window unused.
 	congestionDuration = time.Second
 	maxUploadShare     = 0.5
+
 	// A timeout lasts tickCount ticks, or overloadTickCount for an excess push that arrives under overload.
-	tickCount         = 10
+	tickCount         = 12
 	overloadTickCount = 3
 )
 
@@ -48,7 +60,7 @@ func (w *Window) AdmitUpload(request WindowRequest) (finishUpload func(), isAdmi
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := time.Now()
-	if w.isQueueFull(request, now) {
+	if w.advance(now); w.isQueueFull(request, now) {
 		w.overloadTime = now
 		return nil, false
 	}
@@ -118,20 +130,36 @@ func (w *Window) isOverloadedAt(now time.Time) bool {
 	return now.Sub(w.overloadTime) < overloadDuration
 }
 
-// isQueueFull predicts the wait of request. Pushes within baselines need a recent refusal as evidence too.
-func (w *Window) isQueueFull(request WindowRequest, now time.Time) bool {
-	own := w.queues[request.Tenant]
-	if own == nil {
-		return false
+// advance registers an arrival or a release.
+func (w *Window) advance(now time.Time) {
+	if w.heldBytes > 0 && now.Sub(w.released.updateTime) > minPauseTime {
+		w.resumeTime = now
 	}
 	w.released.advance(now)
+}
+
+// isQueueFull predicts the wait of request.
+func (w *Window) isQueueFull(request WindowRequest, now time.Time) bool {
+	own := w.queues[request.Tenant]
+	if own == nil || now.Sub(w.resumeTime) < maxStallTime {
+		return false
+	}
 	isOverloaded, isCongested := w.isOverloadedAt(now), now.Sub(w.congestionTime) < congestionDuration
-	isStanding := len(own.waiters) > 0 && now.Sub(own.waiters[0].startTime) >= minStandingTime
+	var waitTime time.Duration
+	if len(own.waiters) > 0 {
+		waitTime = now.Sub(own.waiters[0].startTime)
+	}
 	maxBytes := maxQueueTime.Seconds() * w.released.peak
+	if request.IsExcess {
+		maxBytes *= 0.5 + 0.5*min(now.Sub(w.overloadTime).Seconds()/recoveryTime.Seconds(), 1)
+	}
 	switch {
 	case isOverloaded && request.IsExcess:
 		maxBytes = overloadQueueTime.Seconds() * w.released.current
-	case isOverloaded, w.isForBursts && maxBytes > 0 && (isStanding || isCongested):
+		if request.IsPrefetched {
+			maxBytes = prefetchedQueueTime.Seconds() * w.released.current
+		}
+	case isOverloaded, waitTime >= maxStallTime, w.isForBursts && maxBytes > 0 && (waitTime >= minStandingTime || isCongested):
 	default:
 		return false
 	}

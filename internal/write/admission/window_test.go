@@ -71,7 +71,8 @@ func TestWindowOrdersWaitersAndLimitsOneTenant(t *testing.T) {
 			t.Fatal("expected one push of each tenant to be admitted")
 		}
 		var order []string
-		for _, request := range []WindowRequest{{"c", testPushBytes, 9, false}, {"a", testPushBytes, 2, false}, {"b", testPushBytes, 2, false}} {
+		for _, request := range []WindowRequest{{Tenant: "c", Priority: 9}, {Tenant: "a", Priority: 2}, {Tenant: "b", Priority: 2}} {
+			request.Bytes = testPushBytes
 			go func() {
 				w.Acquire(t.Context(), request, time.Hour)
 				order = append(order, request.Tenant)

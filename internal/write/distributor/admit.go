@@ -17,8 +17,8 @@ const (
 	burstTargetDelay       = 80 * time.Millisecond
 	minBaselineWindowBytes = 2 << 20
 	baselineTargetDelay    = 400 * time.Millisecond
-	// maxWindowWait outlasts the detection of a silent node, so that a failover refuses nothing.
-	maxWindowWait = 2500 * time.Millisecond
+	// maxWindowWait outlasts a full queue, so that few refusals are slow, and leaves the rest of pushTimeout for storing the push.
+	maxWindowWait = 3200 * time.Millisecond
 )
 
 var (
@@ -192,4 +192,18 @@ func (d *Distributor) refund(j *pushJob) {
 		limiter.Refund(j.admittedBytes)
 		d.queueRenewalIfDue(j.state)
 	})
+}
+
+// maxLinkDelay is the queueing delay of the node's link from which bursts yield. The bucket's traffic yields at a lower one, and so
+// is spread over time before any push is refused.
+const maxLinkDelay = 30 * time.Millisecond
+
+// HasBursts reports whether the node has recently had pushes of a bursting tenant, so that ReportLinkDelay has an effect.
+func (d *Distributor) HasBursts() bool { return d.burstWindow.IsInUse() }
+
+// ReportLinkDelay takes the least queueing delay of the node's link in the last 100 ms.
+func (d *Distributor) ReportLinkDelay(delay time.Duration) {
+	if delay > maxLinkDelay && d.HasBursts() {
+		d.burstWindow.ReportLinkCongestion()
+	}
 }

@@ -157,6 +157,8 @@ type Request struct {
 	// ContentLength is the length of Body, or -1 if it is unknown.
 	ContentLength int64
 	Body          io.Reader
+	// IsPrefetched is that of admission.WindowRequest.
+	IsPrefetched bool
 	// CloseConnection, unless it is nil, is called if the tenant's next push is likely to be refused. The body of that one would cross
 	// the link in vain on a connection whose receive window this push has opened.
 	CloseConnection func()
@@ -184,7 +186,9 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	if err != nil {
 		return push.Rejection{}, err
 	}
-	finishUpload, isAdmitted := d.selectWindow(burst).AdmitUpload(j.newWindowRequest(burst))
+	upload := j.newWindowRequest(burst)
+	upload.IsPrefetched = request.IsPrefetched
+	finishUpload, isAdmitted := d.selectWindow(burst).AdmitUpload(upload)
 	if !isAdmitted {
 		return push.Rejection{}, d.refuseOverload(j, burst)
 	}
