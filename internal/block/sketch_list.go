@@ -37,8 +37,8 @@ type listedBlock struct {
 // getServiceField returns the service of key with its separator. Those are ordered as their keys are.
 func getServiceField(key model.StreamKey) []byte { return key[:min(len(getService(key))+1, len(key))] }
 
-// getSketchListSeed binds the checksum of a list to its section.
-func getSketchListSeed(section model.Section) uint32 {
+// getSectionSeed binds the checksum of a sketch to its section.
+func getSectionSeed(section model.Section) uint32 {
 	return getBlockSeed(getIndexSeed(section.Tenant), 0, &[blockColumnCount][]int64{
 		{section.Offset}, {section.Length}, {section.EntryCount}, {section.TimeRange.Min},
 	})
@@ -66,14 +66,14 @@ func encodeSketchList(section model.Section, blocks []Info, sketches []*shred.Sk
 	}
 	encoder.WriteColumn(numbers)
 	encoded := encoder.End()
-	frame.ApplySeed(encoded, getSketchListSeed(section))
+	frame.ApplySeed(encoded, getSectionSeed(section))
 	return encoded
 }
 
 // ParseSketchList parses the SearchPrefix.Sketches of section. The result aliases data.
 func ParseSketchList(section model.Section, data []byte) (*SketchList, error) {
 	var decoder frame.Decoder
-	decoder.BeginVersion(data, frame.Version, getSketchListSeed(section))
+	decoder.BeginVersion(data, frame.Version, getSectionSeed(section))
 	list := &SketchList{byService: map[string][]*listedBlock{}, encodedBytes: cap(data)}
 	list.blocks = make([]listedBlock, decoder.ReadCount(min(len(data), math.MaxInt32)))
 	for index := range list.blocks {

@@ -105,6 +105,18 @@ func (o *Object) GetPlacementKey() uint64 {
 	return xxh3.HashSeed(o.ID.Writer[:], o.ID.Sequence)
 }
 
+// SummaryTrailerBytes is the size of the trailer that ends an object with a summary.
+const SummaryTrailerBytes = 12
+
+// LocateIDSketch returns the bytes between the summary and its trailer. length is 0 if there are none.
+func (o *Object) LocateIDSketch() (offset, length int64) {
+	if o.SummaryOffset == 0 {
+		return 0, 0
+	}
+	offset = o.SummaryOffset + o.SummaryLength
+	return offset, max(o.Size-SummaryTrailerBytes-offset, 0)
+}
+
 // IsPurged reports whether deletions are known to select no entry of o. Any writer may commit a deleted entry, however late, so
 // the state of a delete request never shows that.
 func (o *Object) IsPurged(deletions model.Deletions) bool {

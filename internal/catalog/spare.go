@@ -26,9 +26,7 @@ import (
 var SpareFeature = version.Feature{Name: "spare objects", Version: 3}
 
 // AllowsSpareObjects reports whether t may add an object with IsSpare.
-func (t *Transaction) AllowsSpareObjects() bool {
-	return t.store.isFeatureActive != nil && t.store.isFeatureActive(SpareFeature)
-}
+func (t *Transaction) AllowsSpareObjects() bool { return t.store.IsFeatureActive(SpareFeature) }
 
 // LossMark is equal in two versions of a manifest only if no object was lost between them.
 type LossMark struct {

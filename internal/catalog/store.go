@@ -168,3 +168,8 @@ func (s *Store) ListTenants(ctx context.Context) ([]string, error) {
 	})
 	return tenants, err
 }
+
+// IsFeatureActive reports whether the writers of s may use feature.
+func (s *Store) IsFeatureActive(feature version.Feature) bool {
+	return s.isFeatureActive != nil && s.isFeatureActive(feature)
+}

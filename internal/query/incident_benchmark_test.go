@@ -19,6 +19,8 @@ import (
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/wire"
+	"ringlog/internal/sched"
+	"ringlog/internal/storage/merge"
 	"ringlog/internal/vfs"
 )
 
@@ -148,5 +150,43 @@ func BenchmarkSearchPrefix(b *testing.B) {
 			b.ReportMetric(float64(prefixBytes)/float64(len(runs)), "prefix-B/line")
 			b.ReportMetric(float64(len(info.SearchPrefix.Sketches))/float64(len(runs)), "sketch-B/line")
 		})
+	}
+}
+
+// BenchmarkColdTraceSearch searches all services in the joined objects of the incident, without any cache.
+func BenchmarkColdTraceSearch(b *testing.B) {
+	const joinedObjectCount = 13
+	// Only a compaction writes ID sketches.
+	for index, class := range []sched.Class{sched.Publish, sched.Compaction} {
+		c := newIncident(b, incidentObjectCount/2, incidentLayout)
+		startTime := time.Now()
+		for range incidentObjectCount/2/joinedObjectCount + 1 {
+			c.rewriteObjects(merge.Job{Operation: merge.OperationJoin, Class: class}, func(manifest *catalog.Manifest) []catalog.Object {
+				objects := slices.DeleteFunc(mustSucceed(manifest.ListObjects(b.Context(), model.AllTime)), func(object catalog.Object) bool { return object.IsJoined })
+				return objects[:min(len(objects), joinedObjectCount)]
+			})
+		}
+		joinTime, random := time.Since(startTime), rand.New(rand.NewPCG(1, 1))
+		for _, kind := range []string{"absent", "present"} {
+			b.Run([]string{"without-sketches/", "with-sketches/"}[index]+kind, func(b *testing.B) {
+				var total wire.Statistics
+				for b.Loop() {
+					c.clearCaches()
+					filter := fmt.Sprintf(`|= "%016x%016x"`, random.Uint64(), random.Uint64())
+					if kind == "present" {
+						filter = workload.NewTraceFilter(c.drawLine(random, workload.Line.HasTraceID)).LogQL
+					}
+					total.Add(mustSucceed(c.queriers[0].Logs.QueryLogs(b.Context(), newLogRequest(`{service_name=~".+"} `+filter, logs.Backward, 1000))).Statistics)
+				}
+				b.ReportMetric(float64(total.BucketRequests)/float64(b.N), "GETs/op")
+				b.ReportMetric(float64(total.BucketBytes)/float64(b.N), "GET-B/op")
+				b.ReportMetric(joinTime.Seconds(), "join-s")
+				var storedBytes int64
+				for _, object := range mustSucceed(mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).ReadManifest(b.Context(), testTenant)).ListObjects(b.Context(), model.AllTime)) {
+					storedBytes += object.Size
+				}
+				b.ReportMetric(float64(storedBytes), "stored-B")
+			})
+		}
 	}
 }

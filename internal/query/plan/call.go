@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/query/wire"
@@ -226,6 +227,11 @@ func encodeSources(sources []Source, indexes []int) (encoded wire.Sources, sentI
 		} else {
 			encoded.Sections = append(encoded.Sections, sources[index].Section)
 			sentIndexes = append(sentIndexes, index)
+		}
+	}
+	for position, section := range encoded.Sections {
+		if section.IDSketch.Length > 0 {
+			encoded.IDSketches = append(append(encoded.IDSketches, make([]block.Extent, position-len(encoded.IDSketches))...), section.IDSketch)
 		}
 	}
 	for partition, grouped := range byPartition {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/status"
 )
@@ -77,9 +78,10 @@ func (r *Request) newObjectAdder(sources *Snapshot) func(*catalog.Object) bool {
 			object := new(*listed)
 			object.Rollup, object.RollupDetails = nil, nil
 			key := object.Key()
+			sketchOffset, sketchLength := object.LocateIDSketch()
 			sources.Sections[key] = &Section{
 				Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
-				IsJoined: object.IsJoined,
+				IsJoined: object.IsJoined, IDSketch: block.Extent{Offset: sketchOffset, Length: sketchLength},
 			}
 		}
 		return true

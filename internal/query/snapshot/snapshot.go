@@ -13,13 +13,14 @@ package snapshot
 import (
 	"slices"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 )
 
-// Section is a tenant's data in one object. Only Key, Summary and IsJoined are sent to workers.
+// Section is a tenant's data in one object. Only Key, Summary, IsJoined and IDSketch are sent to workers.
 type Section struct {
 	_       struct{} `cbor:",toarray"`
 	Key     string
@@ -28,6 +29,8 @@ type Section struct {
 	IsJoined bool
 	// FirstKey and LastKey bound the stream keys. They are nil for a level-0 object.
 	FirstKey, LastKey []byte `cbor:"-"`
+	// IDSketch locates the ID sketch of the object. Its length is 0 if there is none.
+	IDSketch block.Extent `cbor:"-"`
 	// SortedRun is that of a tenant object, or 0.
 	SortedRun uint64 `cbor:"-"`
 	// Object is the manifest's entry. It is nil for a level-0 object, which has the fields of its listing instead.

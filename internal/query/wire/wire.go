@@ -10,6 +10,7 @@ import (
 
 	"github.com/minio/minlz"
 
+	"ringlog/internal/block"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
@@ -43,6 +44,8 @@ type Sources struct {
 	Sections []*snapshot.Section `cbor:"1,keyasint,omitempty"`
 	// Records are expected on the node that runs the task.
 	Records []PartitionRecords `cbor:"2,keyasint,omitempty"`
+	// IDSketches holds Section.IDSketch of the first sections. The others have none.
+	IDSketches []block.Extent `cbor:"3,keyasint,omitempty" since:"3"`
 }
 
 // PartitionRecords is records of one partition.

@@ -54,20 +54,35 @@ func (t *Task) GetMaxIndexBytes() int64 { return t.worker.config.Memory.GetMaxBy
 // VisitIndexes calls visit for each of t.Sections, in any order. An index includes its postings if needsPostings is true
 // for it, and if they fit in memory. The task holds few indexes at once, because nothing bounds their total size.
 func (t *Task) VisitIndexes(ctx context.Context, needsPostings func(*block.Index) bool, visit IndexVisitor) error {
-	return t.visitIndexes(ctx, nil, needsPostings, visit)
+	positions, err := t.selectSections(ctx, block.ScanOptions{})
+	if err != nil {
+		return err
+	}
+	return t.visitIndexes(ctx, positions, needsPostings, visit)
 }
 
-// visitIndexes omits the sections whose sketches fail filter, which may be nil.
-func (t *Task) visitIndexes(ctx context.Context, filter *block.SectionFilter, needsPostings func(*block.Index) bool, visit IndexVisitor) error {
+// selectSections returns the positions of the sections whose sketches do not rule out the entries that options select.
+func (t *Task) selectSections(ctx context.Context, options block.ScanOptions) ([]int, error) {
+	var positions []int
+	filter := block.NewSectionFilter(options)
+	for position, section := range t.Sections {
+		if filter == nil || filter.MaySelect(t.getSketchList(section)) {
+			positions = append(positions, position)
+		}
+		if err := t.Checkpoint(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return t.omitByIDSketches(ctx, block.NewIDSearch(options), positions)
+}
+
+// visitIndexes is VisitIndexes for the sections with positions.
+func (t *Task) visitIndexes(ctx context.Context, positions []int, needsPostings func(*block.Index) bool, visit IndexVisitor) error {
 	loader := indexLoader{Task: t, needsPostings: needsPostings, visit: visit}
 	t.retainedIndexBytes = 0
 	var missing []int
-	for position, section := range t.Sections {
-		if filter != nil && !filter.MaySelect(t.getSketchList(section)) {
-			if err := t.Checkpoint(ctx); err != nil {
-				return err
-			}
-		} else if index, isCached := t.worker.indexes.Get(indexKey{section.Key, t.header.Tenant}); !isCached {
+	for _, position := range positions {
+		if index, isCached := t.worker.indexes.Get(indexKey{t.Sections[position].Key, t.header.Tenant}); !isCached {
 			missing = append(missing, position)
 		} else if err := loader.addIndex(ctx, position, index); err != nil {
 			return err
@@ -227,7 +242,11 @@ func (t *Task) selectBlocks(ctx context.Context, options block.ScanOptions, reta
 	options.Checkpoint = func() error { return t.Checkpoint(ctx) }
 	refs := make([][]block.Ref, len(t.Sections))
 	needsPostings := func(index *block.Index) bool { return index.NeedsPostings(options) }
-	err := t.visitIndexes(ctx, block.NewSectionFilter(options), needsPostings, func(position int, index *block.Index) error {
+	positions, err := t.selectSections(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	err = t.visitIndexes(ctx, positions, needsPostings, func(position int, index *block.Index) error {
 		blocks := index.SelectBlocks(options)
 		if len(blocks) == 0 {
 			return nil

@@ -78,8 +78,10 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 		storedBytes = max(storedBytes, t.Records[index].Size)
 		t.blockBytes = max(t.blockBytes, min(t.Records[index].RawBytes, 2*block.DefaultBlockBytes))
 	}
-	for _, section := range t.Sections {
-		section.Summary.Tenant = header.Tenant
+	for position, section := range t.Sections {
+		if section.Summary.Tenant = header.Tenant; position < len(sources.IDSketches) {
+			section.IDSketch = sources.IDSketches[position]
+		}
 		storedBytes = max(storedBytes, min(storedBytes+section.Summary.Length, maxScanBufferBytes))
 		t.inputBytes += indexExpansion * section.Summary.IndexLength
 	}

@@ -124,7 +124,9 @@ func (p *exclusionPass) runStep(ctx context.Context, estimatedBytes int64, run f
 	request := memory.Request{Class: memory.Compaction, Tenant: tenant, Bytes: min(estimatedBytes, maxBytes)}
 	return p.config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) (err error) {
 		defer reservation.Release()
-		step := exclusionStep{localMerge: localMerge{Merger: p.Merger, memory: newMergeMemory(reservation, request.Bytes, maxBytes)}, stored: p.stored}
+		step := exclusionStep{stored: p.stored, localMerge: localMerge{
+			Merger: p.Merger, Job: Job{Class: sched.Compaction}, memory: newMergeMemory(reservation, request.Bytes, maxBytes),
+		}}
 		if step.slot, err = p.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Compaction, Tenant: tenant}); err != nil {
 			return err
 		}

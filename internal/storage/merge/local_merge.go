@@ -227,7 +227,7 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 		return nil, err
 	}
 	if object.IsChecked {
-		if data, err = appendSummary(data, &object, m.Class == sched.Round, m.budget.IndexBytes); err != nil {
+		if data, err = m.appendSummary(ctx, data, &object); err != nil {
 			return nil, err
 		}
 	}

@@ -11,29 +11,36 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/summary"
+	"ringlog/internal/version"
 )
 
-// A summary follows the footer of its object. It ends with a trailer: its length and its checksum in 4 bytes each, and
-// sortedMagic or joinedMagic.
+// A summary follows the footer of its object. An ID sketch may follow it. They end with a trailer: the length and the checksum of
+// both in 4 bytes each, and sortedMagic or joinedMagic.
 const (
-	sortedMagic         = "RLSM"
-	joinedMagic         = "RLJN"
-	summaryTrailerBytes = 8 + len(sortedMagic)
+	sortedMagic = "RLSM"
+	joinedMagic = "RLJN"
 )
+
+// idSketchFeature is the ID sketch of an object, and its location in the sources of a task.
+var idSketchFeature = version.Feature{Name: "stored ID sketches", Version: 3}
 
 // appendSummary appends the summary to the finished object data, and records its location in object. Only a joined object
-// gets the details of a roll-up: it is written once, outside the write path, and stays until it expires.
-func appendSummary(data []byte, object *catalog.Object, withTimestamps bool, maxBytes int64) ([]byte, error) {
-	built, err := summary.Build(nil, object.Section, block.NewBytesReader(data, 0), withTimestamps, maxBytes)
+// gets the details of a roll-up: it is written once, outside the write path, and stays until it expires. For the same reason, only a
+// compaction writes an ID sketch.
+func (m *localMerge) appendSummary(ctx context.Context, data []byte, object *catalog.Object) ([]byte, error) {
+	built, err := summary.Build(nil, object.Section, block.NewBytesReader(data, 0), m.Class == sched.Round, m.budget.IndexBytes)
+	object.SummaryOffset, object.SummaryLength = int64(len(data)), int64(len(built))
+	if err == nil && m.Class == sched.Compaction && m.store.IsFeatureActive(idSketchFeature) {
+		built, err = block.AppendIDSketch(built, data, object.Section, func() error { return m.slot.Checkpoint(ctx) })
+	}
 	if err == nil && object.IsJoined {
 		err = AddRollupDetails(object, block.NewBytesReader(data, 0))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("summarize object %s: %w", object.Key(), err)
 	}
-	object.SummaryOffset = int64(len(data))
-	object.SummaryLength = int64(len(built))
 	data = append(data, built...)
 	data = binary.LittleEndian.AppendUint32(data, uint32(len(built)))
 	data = binary.LittleEndian.AppendUint32(data, envelope.Checksum(built))
@@ -55,7 +62,7 @@ func ReadTenantFooter(ctx context.Context, source bucket.Bucket, key string, siz
 }
 
 func readTenantFooter(read block.ReadFunc, key string, size int64) (footer Footer, err error) {
-	var trailer [summaryTrailerBytes]byte
+	var trailer [catalog.SummaryTrailerBytes]byte
 	trailerOffset := size - int64(len(trailer))
 	if trailerOffset >= 0 {
 		if err := read(trailerOffset, trailer[:]); err != nil {
