@@ -112,6 +112,9 @@ func TestTableCountsEachEntryOnce(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := newMetricWorld(t, seed, nil, options.configureNode)
 			w.sequence = model.LargeTenantSequence
+			if seed%4 < 2 {
+				w.avoidComparisons()
+			}
 			w.runRandomHistory(t, func(w *metricWorld, t *testing.T, move func()) {
 				if w.random.IntN(15) == 0 {
 					w.deleteRandomEntries()
@@ -125,6 +128,13 @@ func TestTableCountsEachEntryOnce(t *testing.T) {
 	}
 	if t.Log(resultCounts); resultCounts["answered"] < resultCounts["refused"] || resultCounts["refused"] == 0 {
 		t.Errorf("expected that the tables answer most counts and refuse some, actual %v", resultCounts)
+	}
+}
+
+// avoidComparisons makes the counts treat their bases as large ones.
+func (w *metricWorld) avoidComparisons() {
+	for _, node := range w.queriers {
+		node.Metrics.MaxComparedObjects = 0
 	}
 }
 
@@ -159,6 +169,26 @@ func TestTableCountReadsNoObjectForResends(t *testing.T) {
 	statistics := w.checkQuery(t, histogramQuery, histogramSteps)
 	if counts := options.countResults(); statistics.BucketRequests > expected || counts["answered"] != 3 {
 		t.Errorf("expected %d bucket requests and 3 answers of the tables, actual %d and %v", expected, statistics.BucketRequests, counts)
+	}
+}
+
+func TestTableCountOfALargeBaseWaitsForAFailover(t *testing.T) {
+	var beginCount atomic.Int64
+	options := &tableOptions{}
+	options.router.interceptCall = func(method transport.Method, send func() ([]byte, error)) ([]byte, error) {
+		if method == transport.MethodBeginCount && beginCount.Add(1) <= 2 {
+			return nil, status.Errorf(status.Unavailable, "injected failure")
+		}
+		return send()
+	}
+	w := newTableWorld(t, options)
+	w.avoidComparisons()
+	// The overlay has no record, so only the base shows that the tenant is large.
+	w.sendPush(w.pushes[5], 1)
+	w.flushAll(0)
+	w.checkQuery(t, histogramQuery, histogramSteps)
+	if counts := options.countResults(); counts["unavailable"] == 0 || counts["answered"] != 1 {
+		t.Errorf("expected that the tables answer after they were unavailable, actual %v", counts)
 	}
 }
 

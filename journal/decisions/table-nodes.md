@@ -69,7 +69,7 @@ nodes. A cache of the base's totals on the owner would have to serve step edges 
 | The name of a root | A digest of its checked objects | The table recomputes it after each delta, so a wrong base, a rollback or a rebuild needs no special case. Epoch, version and hash would not verify the delta |
 | The root of a claim | None: the table's newest | A claim is advice. Flushers then need no stream of commits |
 | Who sums a count | The tasks. A table only marks their copies | Tables see no series, every aggregate without an order works, and no further round trip collects totals. The first *source* with a row counts it, so a hedged task gets the same answer |
-| A count that the tables refuse, or whose record disappears | The comparison runs instead | Counts never wait for a failover |
+| A count that the tables refuse, or whose record disappears | Up to 512 overlapping objects, the comparison runs instead. Beyond that, the count waits up to 15 s, or starts again | At first it always ran. But at 1.8M lines/s on 33 machines, comparisons took over 60 s, and held the permits of other searches |
 | A commit with an unknown outcome | Its slices are encoded again | The first attempt may apply at any later time. A second one could then add objects that compaction has replaced and deleted. It concerns about a second of slices when an owner fails |
 | The silence before a replacement | 5 s instead of the planned 10 | A load takes 5 to 8 s, so 10 s would miss the 15 s of the target. The owner has no state to load |
 | An unreadable object, or one with over 4M entries | It moves the horizon | Otherwise it would stop all commits, and with them the horizon |

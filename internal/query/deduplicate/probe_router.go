@@ -86,44 +86,97 @@ func NewProbeRouter(lists []*FingerprintList) *ProbeRouter {
 	return r
 }
 
-// listEntries yields the indexes of the entries within the bounds of object.
-func (r *ProbeRouter) listEntries(object *catalog.Object) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		from, _ := slices.BinarySearchFunc(r.keys, object.MinKey, bytes.Compare)
-		// Empty keys are unknown bounds.
-		to := sort.Search(len(r.keys), func(index int) bool { return len(object.MaxKey) > 0 && bytes.Compare(r.keys[index], object.MaxKey) > 0 })
-		service, hasService := slices.BinarySearchFunc(r.keys, getServicePrefix(object.MinKey), bytes.Compare)
-		timeRange := object.Section.TimeRange
-		index := sort.Search(len(r.entries), func(index int) bool { return r.entries[index].timestamp >= timeRange.Min })
-		for ; (from < to || hasService) && index < len(r.entries) && r.entries[index].timestamp <= timeRange.Max; index++ {
-			if stream := int(r.entries[index].stream); (from <= stream && stream < to || hasService && stream == service) && !yield(index) {
-				return
-			}
-		}
+// streamRange is the elements of ProbeRouter.keys from index from up to index to.
+type streamRange struct{ from, to int }
+
+// findStreams returns the keys within the bounds of object, and the key of its first service, if there is one.
+func (r *ProbeRouter) findStreams(object *catalog.Object) (ranges [2]streamRange) {
+	from, _ := slices.BinarySearchFunc(r.keys, object.MinKey, bytes.Compare)
+	// Empty keys are unknown bounds.
+	to := sort.Search(len(r.keys), func(index int) bool { return len(object.MaxKey) > 0 && bytes.Compare(r.keys[index], object.MaxKey) > 0 })
+	ranges[0] = streamRange{from, max(from, to)}
+	if service, hasService := slices.BinarySearchFunc(r.keys, getServicePrefix(object.MinKey), bytes.Compare); hasService {
+		ranges[1] = streamRange{service, service + 1}
 	}
+	return ranges
+}
+
+// findEntries returns the indexes of the first entry in timeRange, and of the first one after it.
+func (r *ProbeRouter) findEntries(timeRange model.TimeRange) (from, to int) {
+	from = sort.Search(len(r.entries), func(index int) bool { return r.entries[index].timestamp >= timeRange.Min })
+	return from, sort.Search(len(r.entries), func(index int) bool { return r.entries[index].timestamp > timeRange.Max })
 }
 
 // OverlapsObject reports whether any fingerprint lies within the bounds of object.
 func (r *ProbeRouter) OverlapsObject(object *catalog.Object) bool {
-	for range r.listEntries(object) {
-		return true
+	ranges := r.findStreams(object)
+	from, to := r.findEntries(object.Section.TimeRange)
+	return (ranges[0].from < ranges[0].to || ranges[1].to > 0) && slices.ContainsFunc(r.entries[from:max(from, to)], func(entry probedEntry) bool {
+		stream := int(entry.stream)
+		return ranges[0].from <= stream && stream < ranges[0].to || ranges[1].from <= stream && stream < ranges[1].to
+	})
+}
+
+// coverage is a Fenwick tree that counts how many ranges contain each stream.
+type coverage []int32
+
+func (c coverage) addRange(streams streamRange, delta int32) {
+	for _, change := range [...]struct {
+		stream int
+		delta  int32
+	}{{streams.from, delta}, {streams.to, -delta}} {
+		for index := change.stream; index < len(c); index |= index + 1 {
+			c[index] += change.delta
+		}
 	}
-	return false
+}
+
+func (c coverage) containsStream(stream int) bool {
+	var count int32
+	for ; stream >= 0; stream = stream&(stream+1) - 1 {
+		count += c[stream]
+	}
+	return count > 0
+}
+
+// selectIndexes yields the ascending indexes of the entries within the bounds of any of objects. It passes over the entries
+// once, since thousands of objects with a few late entries each may span most of them.
+func (r *ProbeRouter) selectIndexes(objects []plan.Source) iter.Seq[int] {
+	// A boundary is where the time range of an object begins or ends among the entries.
+	type boundary struct {
+		index   int
+		streams [2]streamRange
+		delta   int32
+	}
+	var boundaries []boundary
+	for _, source := range objects {
+		if from, to := r.findEntries(source.Section.Object.Section.TimeRange); from < to {
+			streams := r.findStreams(source.Section.Object)
+			boundaries = append(boundaries, boundary{from, streams, 1}, boundary{to, streams, -1})
+		}
+	}
+	slices.SortFunc(boundaries, func(a, b boundary) int { return cmp.Compare(a.index, b.index) })
+	return func(yield func(int) bool) {
+		covered, openCount, index := make(coverage, len(r.keys)), int32(0), 0
+		for _, next := range boundaries {
+			for ; openCount > 0 && index < next.index; index++ {
+				if covered.containsStream(int(r.entries[index].stream)) && !yield(index) {
+					return
+				}
+			}
+			covered.addRange(next.streams[0], next.delta)
+			covered.addRange(next.streams[1], next.delta)
+			openCount, index = openCount+next.delta, next.index
+		}
+	}
 }
 
 // SelectEntries returns the fingerprints within the bounds of any of objects, as one source, in the order of a probe.Set.
 func (r *ProbeRouter) SelectEntries(objects []plan.Source) *FingerprintList {
-	isSelected := make([]bool, len(r.entries))
-	for _, source := range objects {
-		for index := range r.listEntries(source.Section.Object) {
-			isSelected[index] = true
-		}
-	}
 	byStream := make([][]probe.Fingerprint, len(r.keys))
-	for index, entry := range r.entries {
-		if isSelected[index] {
-			byStream[entry.stream] = append(byStream[entry.stream], probe.Fingerprint{Timestamp: entry.timestamp, Hash: entry.hash})
-		}
+	for index := range r.selectIndexes(objects) {
+		entry := &r.entries[index]
+		byStream[entry.stream] = append(byStream[entry.stream], probe.Fingerprint{Timestamp: entry.timestamp, Hash: entry.hash})
 	}
 	list := NewFingerprintList()
 	for stream, fingerprints := range byStream {

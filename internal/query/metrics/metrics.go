@@ -106,17 +106,21 @@ type Service struct {
 	coordinator *plan.Coordinator
 	config      Config
 	// CellBytes is maxCellBytes, or less on a small node. No result depends on it, so tests lower it.
-	CellBytes   int64
-	tableCounts *prometheus.CounterVec
+	CellBytes int64
+	// MaxComparedObjects is the size of a base up to which a comparison replaces a wait for the tables. Tests lower it too.
+	MaxComparedObjects int
+	tableCounts        *prometheus.CounterVec
 }
 
 // NewService returns a service whose queries run on coordinator.
 func NewService(coordinator *plan.Coordinator, config Config) *Service {
 	cellBytes := min(config.Memory.GetMaxBytes(memory.Aggregate)/(4*maxConcurrentCells), maxCellBytes)
 	tableCounts := promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
-		Name: "ringlog_querier_table_counts_total", Help: "Counts that asked the tables for copies, by result: answered, refused or stale.",
+		Name: "ringlog_querier_table_counts_total", Help: "Counts that asked the tables for copies, by result: answered, unavailable, refused or stale.",
 	}, []string{"result"})
-	return &Service{coordinator: coordinator, config: config, CellBytes: cellBytes, tableCounts: tableCounts}
+	return &Service{
+		coordinator: coordinator, config: config, CellBytes: cellBytes, MaxComparedObjects: defaultMaxComparedObjects, tableCounts: tableCounts,
+	}
 }
 
 // QueryMetric evaluates a metric query at each step of the request.

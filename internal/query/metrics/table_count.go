@@ -12,7 +12,9 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
+	"ringlog/internal/wait"
 )
 
 // The overlay of a large tenant has millions of entries, and its resends have copies in most objects of the last minutes.
@@ -20,53 +22,90 @@ import (
 // asks the tenant's tables which of its entries are copies, and the overlay takes one round trip.
 //
 // The tables refuse what they cannot answer exactly, and then the comparison of cell.go runs instead. It also has the
-// entries before their horizon.
+// entries before their horizon. A comparison with few objects is faster than a failover or a repetition, so it also
+// replaces those.
 
-// tableBeginTimeout is how long a count waits for a table that is still loading its rows.
-const tableBeginTimeout = 500 * time.Millisecond
+const (
+	// tableBeginTimeout is how long one attempt waits for a table that is still loading its rows.
+	tableBeginTimeout = 500 * time.Millisecond
+	// tableFailoverTimeout covers the replacement of a table node and the loading of its successor.
+	tableFailoverTimeout = 15 * time.Second
+	tableRetryDelay      = 200 * time.Millisecond
+	// maxTableScanCount bounds the scans of one overlay whose rows the tables refuse.
+	maxTableScanCount = 2
+	// defaultMaxComparedObjects is the default of Service.MaxComparedObjects.
+	defaultMaxComparedObjects = 512
+)
 
-var errTablesRefused = errors.New("the tables cannot answer the count")
+var (
+	errTablesUnavailable = errors.New("a table cannot begin the count")
+	errTablesRefused     = errors.New("the tables cannot answer the count")
+)
 
 // aggregateUncommitted is aggregateOverlay, but first lets the tables decide what they can.
 func (l *leafQuery) aggregateUncommitted(ctx context.Context, whole overlay) error {
-	if timeRange := l.getTableRange(whole); !timeRange.IsEmpty() {
-		start, err := l.countThroughTables(ctx, whole, timeRange)
+	tableCell := wire.Cell{Keys: whole.cell.Keys, TimeRange: l.getTableRange(whole)}
+	if tableCell.TimeRange.IsEmpty() {
+		return l.aggregateOverlay(ctx, whole)
+	}
+	isComparisonCostly := func() bool { return len(selectSources(l.base, tableCell)) > l.MaxComparedObjects }
+	for deadline, scanCount := time.Now().Add(tableFailoverTimeout), 0; ; {
+		start, err := l.countThroughTables(ctx, whole, tableCell.TimeRange)
 		_, isStale := errors.AsType[*snapshot.StaleError](err)
+		result, isRepeatable := "refused", false
 		switch {
 		case err == nil:
-			l.tableCounts.WithLabelValues("answered").Inc()
-			if start == math.MinInt64 {
+			if l.tableCounts.WithLabelValues("answered").Inc(); start == math.MinInt64 {
 				return nil
 			}
 			whole.cell.TimeRange.Max = start - 1
-			whole = whole.restrictTo(whole.cell, whole.shard)
+			return l.aggregateOverlay(ctx, whole.restrictTo(whole.cell, whole.shard))
 		case isStale:
-			l.tableCounts.WithLabelValues("stale").Inc()
+			result = "stale"
+		case errors.Is(err, errTablesUnavailable):
+			result, isRepeatable = "unavailable", time.Now().Before(deadline)
 		case errors.Is(err, errTablesRefused):
-			l.tableCounts.WithLabelValues("refused").Inc()
+			scanCount++
+			isRepeatable = scanCount < maxTableScanCount
 		default:
 			return err
 		}
+		switch l.tableCounts.WithLabelValues(result).Inc(); {
+		case !isStale && !isRepeatable || !isComparisonCostly():
+			return l.aggregateOverlay(ctx, whole)
+		case isStale:
+			// The record is now in a checked object, which only a new base and a new count can include.
+			return cmp.Or(l.tracker.HandleFailure(ctx, whole.listed, err), errBaseReplaced)
+		case !wait.Sleep(ctx, tableRetryDelay):
+			return context.Cause(ctx)
+		}
 	}
-	return l.aggregateOverlay(ctx, whole)
 }
 
 // getTableRange returns the part of whole for which the tables may be asked. It is empty unless the tenant is large.
 func (l *leafQuery) getTableRange(whole overlay) model.TimeRange {
-	isLarge := func(source plan.Source) bool { return source.Record != nil && source.Record.ID.IsLargeTenantObject() }
-	if l.dependsOnOrder || whole.listed.GetManifest() == nil || !slices.ContainsFunc(whole.sources, isLarge) ||
-		l.config.UsesTables == nil || !l.config.UsesTables() {
+	manifest := whole.listed.GetManifest()
+	if l.dependsOnOrder || manifest == nil || l.config.UsesTables == nil || !l.config.UsesTables() {
 		return model.EmptyTimeRange
 	}
-	timeRange := plan.GetTimeRange(whole.sources).Intersect(whole.cell.TimeRange)
+	timeRange := plan.GetTimeRange(whole.sources).Intersect(whole.cell.TimeRange).Intersect(l.config.Tables.GetMaxTimeRange(manifest))
+	isLarge := slices.ContainsFunc(whole.sources, func(source plan.Source) bool { return source.Record != nil && source.Record.ID.IsLargeTenantObject() })
 	for _, source := range l.base {
+		object := source.Section.Object
+		if !object.Section.TimeRange.Overlaps(timeRange) {
+			continue
+		}
+		// Only the objects of rounds and slices have a placement key.
+		isLarge = isLarge || object.PlacementKey != 0
 		// The tables know only the checked objects of the base.
-		if object := source.Section.Object; !object.IsChecked && object.Section.TimeRange.Overlaps(timeRange) {
-			if object.Section.TimeRange.Max >= timeRange.Max {
-				return model.EmptyTimeRange
-			}
+		if !object.IsChecked && object.Section.TimeRange.Max >= timeRange.Max {
+			return model.EmptyTimeRange
+		} else if !object.IsChecked {
 			timeRange.Min = object.Section.TimeRange.Max + 1
 		}
+	}
+	if !isLarge {
+		return model.EmptyTimeRange
 	}
 	return timeRange
 }
@@ -98,7 +137,9 @@ func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeR
 	defer cancel()
 	running, err := l.config.Tables.BeginCount(beginContext, l.query.GetTenant(), whole.listed.GetManifest(), timeRange)
 	defer func() { go l.config.Tables.EndCount(ctx, &running) }()
-	if err != nil || running.TimeRange.IsEmpty() {
+	if err != nil {
+		return 0, errTablesUnavailable
+	} else if running.TimeRange.IsEmpty() {
 		return 0, errTablesRefused
 	}
 	whole.cell.TimeRange = running.TimeRange

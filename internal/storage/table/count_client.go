@@ -25,6 +25,11 @@ type Count struct {
 	TimeRange model.TimeRange `cbor:"4,keyasint"`
 }
 
+// GetMaxTimeRange returns the timestamps for which a count on manifest may be worth beginning.
+func (s *Service) GetMaxTimeRange(manifest *catalog.Manifest) model.TimeRange {
+	return getTimeRangeSince(getRootBounds(manifest, s.environment.Now(), s.config.Horizon).MinSecond)
+}
+
 // BeginCount starts a count of the entries in timeRange that no checked object of manifest has. The caller ends it, also
 // after an error.
 func (s *Service) BeginCount(ctx context.Context, tenant string, manifest *catalog.Manifest, timeRange model.TimeRange) (Count, error) {
@@ -43,7 +48,7 @@ func (s *Service) BeginCount(ctx context.Context, tenant string, manifest *catal
 	})
 	for _, state := range states {
 		started.IDs = append(started.IDs, state.ID)
-		started.TimeRange = started.TimeRange.Intersect(GetTimeRangeSince(state.MinSecond))
+		started.TimeRange = started.TimeRange.Intersect(getTimeRangeSince(state.MinSecond))
 	}
 	return started, err
 }

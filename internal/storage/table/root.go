@@ -79,14 +79,18 @@ type rootDelta struct {
 
 // listRoot returns the root of manifest at now, without a base.
 func listRoot(ctx context.Context, manifest *catalog.Manifest, now time.Time, horizon time.Duration) (*rootDelta, error) {
+	return listRootSince(ctx, manifest, getRootBounds(manifest, now, horizon))
+}
+
+func getRootBounds(manifest *catalog.Manifest, now time.Time, horizon time.Duration) rootName {
 	newestSecond := min(now.Unix(), GetSecond(manifest.GetTimeRange().Max))
-	return listRootSince(ctx, manifest, rootName{MinSecond: newestSecond - int64(horizon/time.Second), NewestSecond: newestSecond})
+	return rootName{MinSecond: newestSecond - int64(horizon/time.Second), NewestSecond: newestSecond}
 }
 
 // listRootSince is listRoot for the seconds of bounds.
 func listRootSince(ctx context.Context, manifest *catalog.Manifest, bounds rootName) (*rootDelta, error) {
 	root := &rootDelta{Name: rootName{MinSecond: bounds.MinSecond, NewestSecond: bounds.NewestSecond, Version: manifest.Version()}}
-	err := manifest.VisitObjects(ctx, GetTimeRangeSince(bounds.MinSecond), func(listed *catalog.Object) bool {
+	err := manifest.VisitObjects(ctx, getTimeRangeSince(bounds.MinSecond), func(listed *catalog.Object) bool {
 		if listed.IsChecked {
 			root.Added = append(root.Added, newObject(listed))
 			root.Name.Digest.add(hashObjectID(listed.ID))
@@ -97,8 +101,8 @@ func listRootSince(ctx context.Context, manifest *catalog.Manifest, bounds rootN
 	return root, err
 }
 
-// GetTimeRangeSince returns the timestamps from the start of second on.
-func GetTimeRangeSince(second int64) model.TimeRange {
+// getTimeRangeSince returns the timestamps from the start of second on.
+func getTimeRangeSince(second int64) model.TimeRange {
 	switch {
 	case second <= GetSecond(model.AllTime.Min):
 		return model.AllTime
