@@ -97,7 +97,7 @@ func TestRunFailsForEachDefect(t *testing.T) {
 		{"failed push that was stored", closedLoop + " --retry-timeout 0s", "/push", failRequests(http.StatusServiceUnavailable, true, isSeventh),
 			"push: 1 operations of quiet tenants failed", []string{"resent failed push quiet 1 0", "acknowledged 1,000 lines", "0 violations"}},
 		{"failed searches", openLoop, "/query_range", failRequests(http.StatusBadRequest, false, func(int64) bool { return true }),
-			`incident rare: ([1-9]\d*) operations of quiet tenants failed`, []string{"incident rare quiet 0 $1 0 0 $1 inf inf inf inf"}},
+			`incident rare: ([1-9]\d*) operations of quiet tenants failed`, []string{"incident rare quiet 0 $1 0 0 0 $1 inf inf inf inf"}},
 		{"refused push", openLoop, "/push", failRequests(http.StatusTooManyRequests, false, isSeventh), "refused within 10x", []string{"acknowledged 1,000 lines"}},
 		{"slow pushes", openLoop, "/push", delayRequest, "push: p99 is", nil},
 	} {

@@ -97,11 +97,16 @@ func (p *Process) start() error {
 func (p *Process) waitUntilReady(ctx context.Context) error {
 	slowStart := time.NewTicker(slowStartInterval)
 	defer slowStart.Stop()
+	var err error
 	for {
-		err := p.checkReadiness(ctx)
-		if err == nil {
+		checkErr := p.checkReadiness(ctx)
+		if checkErr == nil {
 			p.isExitExpected.Store(false)
 			return nil
+		}
+		// A check that ctx has interrupted must not replace the process's own reason.
+		if err == nil || ctx.Err() == nil {
+			err = checkErr
 		}
 		select {
 		case <-time.After(readinessPollInterval):
