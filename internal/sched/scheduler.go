@@ -181,6 +181,12 @@ func (s *Scheduler) grantSlots() {
 	}
 }
 
+// getLead returns the burst of class on all slots, in virtual time. A search has a task for each core, so a burst of one slot's
+// time would shrink with the size of the node.
+func (s *Scheduler) getLead(class Class) float64 {
+	return class.getVirtualTime(classTable[class].burst * time.Duration(s.slotCount))
+}
+
 func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
 	state := &s.classes[class]
 	state.slotTime += duration
@@ -194,6 +200,6 @@ func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
 	s.timeUntilPoll -= duration
 	if !s.hasWaiters() {
 		// Time that delayed no other class is not held against this one, which has its whole burst again.
-		s.virtualTime = max(s.virtualTime, state.virtualTime+class.getVirtualTime(classTable[class].burst))
+		s.virtualTime = max(s.virtualTime, state.virtualTime+s.getLead(class))
 	}
 }

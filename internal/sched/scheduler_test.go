@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -53,6 +54,17 @@ func TestSearchPrecedesARoundAndThenYieldsToIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSearchPrecedesRoundsForAsLongOnManyCores(t *testing.T) {
+	const slotCount = 6
+	runWithScheduler(t, slotCount, func(t *testing.T, scheduler *Scheduler) {
+		requests := append(slices.Repeat([]Request{{Class: Round}}, slotCount), slices.Repeat([]Request{{Class: Search}}, slotCount)...)
+		measureShares(t.Context(), scheduler, maxSearchTime/2, Request{Class: Search})
+		if shares := measureShares(t.Context(), scheduler, 50*time.Millisecond, requests...); slices.Min(shares[slotCount:]) < 0.9 {
+			t.Errorf("the searches have the shares %.2f of a core; expected all of it", shares[slotCount:])
+		}
+	})
 }
 
 func TestShortSearchOvertakesTheLongOnesOfItsTenant(t *testing.T) {

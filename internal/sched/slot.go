@@ -211,7 +211,7 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 	s.setUrgent(class <= Search)
 	state := &scheduler.classes[class]
 	if state.queue.CountWaiters() == 0 {
-		state.virtualTime = max(state.virtualTime, scheduler.virtualTime-class.getVirtualTime(classTable[class].burst))
+		state.virtualTime = max(state.virtualTime, scheduler.virtualTime-scheduler.getLead(class))
 	}
 	if s.tenant == nil && max(scheduler.heldCount, int(state.queue.FindTenant(s.request.Tenant).GetHeldWeight())) < scheduler.slotCount {
 		scheduler.heldCount++
