@@ -48,7 +48,7 @@ func (l *logQuery) findInFirstWindow(ctx context.Context, bounds wire.Cell, limi
 	discardScans := l.query.BeginAttempt()
 	records := l.newSearch(l.newScanParameters(bounds, limit))
 	var err error
-	if l.tracker, err = scan.TrackRemainingSources(ctx, bounds, l.getWindowLimit(), func(ctx context.Context) error {
+	if l.tracker, err = scan.TrackRemainingSources(ctx, bounds, l.takeWindowLimit(), func(ctx context.Context) error {
 		return records.collectFromPartitions(ctx, scan)
 	}, func(object *catalog.Object) bool {
 		return records.collector.cutoff == nil || object.Section.TimeRange.Max >= records.collector.cutoff.Timestamp

@@ -19,7 +19,7 @@ const (
 	minSeekCount = 8
 	// minPageDivisor gives the least size of a page, as a part of the largest result.
 	minPageDivisor = 8
-	// windowObjectCount is the number of a manifest's objects that a query lists at a time.
+	// windowObjectCount is the number of a manifest's objects that a query lists first.
 	windowObjectCount = 16 << 10
 	// excludedEntryBytes allows for the copies of an identity in requests.
 	excludedEntryBytes = 32
@@ -42,6 +42,7 @@ type logQuery struct {
 	tracker *snapshot.Tracker
 	// hasSearched is set by the first call of findFirst.
 	hasSearched bool
+	windowCount int
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
 	// latestArrival is the greatest Arrival of the copies that the searches and merges have seen.
@@ -111,13 +112,19 @@ func (l *logQuery) trackWindow(ctx context.Context, timestamp int64) (err error)
 	if l.tracker == nil || !l.tracker.GetSnapshot().TimeRange.Contains(timestamp) {
 		bounds := l.scope
 		bounds.TimeRange = l.direction.startAt(bounds.TimeRange, timestamp)
-		l.tracker, err = l.query.TrackLeadingSources(ctx, bounds, l.getWindowLimit())
+		l.tracker, err = l.query.TrackLeadingSources(ctx, bounds, l.takeWindowLimit())
 	}
 	return err
 }
 
-func (l *logQuery) getWindowLimit() catalog.ListLimit {
-	return catalog.ListLimit{ObjectCount: int(windowObjectCount/l.service.PhaseDivisor) + 1, IsBackward: l.direction == Backward}
+// takeWindowLimit returns the size of the next window. A query that outlasts its first one probably needs its whole range, and each
+// window costs it a listing and a phase. The further ones are therefore as large as the node's memory allows.
+func (l *logQuery) takeWindowLimit() catalog.ListLimit {
+	objectCount := float64(windowObjectCount)
+	if l.windowCount++; l.windowCount > 1 {
+		objectCount = max(objectCount, float64(l.query.GetUnaccountedSourceCount()))
+	}
+	return catalog.ListLimit{ObjectCount: int(objectCount/l.service.PhaseDivisor) + 1, IsBackward: l.direction == Backward}
 }
 
 // findFirst returns the first limit entries of bounds. If isTruncated, it has returned fewer, but at least one, because they

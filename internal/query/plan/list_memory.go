@@ -34,8 +34,9 @@ const (
 	recordOverflowDelay = 10 * time.Millisecond
 )
 
-func getUnaccountedSourceCount(manager *memory.Manager) int64 {
-	return manager.GetBudgetBytes() / budgetBytesPerUnaccountedSource
+// GetUnaccountedSourceCount returns the number of records or objects that the query may list without a reservation.
+func (q *Query) GetUnaccountedSourceCount() int64 {
+	return q.coordinator.config.Memory.GetBudgetBytes() / budgetBytesPerUnaccountedSource
 }
 
 // listMemory is what a query holds for its lists.
@@ -85,7 +86,7 @@ func (q *Query) waitForRecordMemory(ctx context.Context, size int64) (err error)
 func (q *Query) newObjectBudget() *snapshot.ObjectBudget {
 	maxCount := q.getMaxObjectCount()
 	return &snapshot.ObjectBudget{
-		Reserve: q.reserveObjects, UnaccountedCount: min(getUnaccountedSourceCount(q.coordinator.config.Memory), maxCount),
+		Reserve: q.reserveObjects, UnaccountedCount: min(q.GetUnaccountedSourceCount(), maxCount),
 		MaxEstimatedCount: maxCount / 2, MaxCount: maxCount,
 	}
 }

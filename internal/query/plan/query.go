@@ -220,7 +220,7 @@ func (q *Query) newSnapshotRequest(scope wire.Cell) snapshot.Request {
 func (q *Query) ListUnpublished(ctx context.Context, timeRange model.TimeRange, cursor quorum.Cursor) (quorum.Listing, error) {
 	config := &q.coordinator.config
 	for {
-		maxRecords := max(q.lists.maxRecordCount, int(getUnaccountedSourceCount(config.Memory)))
+		maxRecords := max(q.lists.maxRecordCount, int(q.GetUnaccountedSourceCount()))
 		listing, err := config.Lister.List(ctx, q.tenant, timeRange, maxRecords, cursor)
 		excess, isTooLarge := errors.AsType[quorum.TooManyRecordsError](err)
 		if !isTooLarge {

@@ -118,7 +118,7 @@ func (l *totalsListing) listObjects(ctx context.Context, manifest *catalog.Manif
 		l.periods = nil
 		return false, err
 	}
-	remainingBytes := getUnaccountedSourceCount(l.query.coordinator.config.Memory) * listedObjectBytes
+	remainingBytes := l.query.GetUnaccountedSourceCount() * listedObjectBytes
 	addRollup := func(rollup *catalog.Rollup, timeRange model.TimeRange) bool {
 		switch totals, size := rollup.ExtractTotals(); {
 		case !l.canUseRollup(rollup) || size > remainingBytes:
