@@ -17,6 +17,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
@@ -319,4 +321,21 @@ func fetchMetrics(t *testing.T, endpoint string) string {
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	return string(body)
+}
+
+func TestCheckOfEndpointsSendsOneGetToEach(t *testing.T) {
+	stores, registry := startStores(t, 2), prometheus.NewRegistry()
+	client := require.Value(bucket.Open(bucket.Config{
+		URL: bucket.FormatURL("logs", stores.endpoints...), CredentialsFile: stores.credentialsFile, Registerer: registry,
+	}))
+	require.NoError(t, client.CheckEndpoints(t.Context(), "ABSENT"))
+	var requestCount float64
+	for _, family := range require.Value(registry.Gather()) {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "ringlog_bucket_requests_total" {
+				requestCount += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	require.Equal(t, 2, requestCount)
 }

@@ -106,7 +106,9 @@ func (c *Client) HasProbe(ctx context.Context, probeName string) (bool, error) {
 // CheckEndpoints returns an error unless every endpoint answers a read of the probe object probeName, which need not exist.
 func (c *Client) CheckEndpoints(ctx context.Context, probeName string) error {
 	return c.runOnShards(func(shard Bucket) error {
-		_, err := hasObject(ctx, shard, probeKeyPrefix+probeName)
+		// Either answer will do, so a missing object needs no listing, which costs as much as twelve reads.
+		key := probeKeyPrefix + probeName
+		_, err := hasObject(WithUnverifiedAbsence(ctx, key), shard, key)
 		return err
 	})
 }
