@@ -75,6 +75,42 @@ func TestScalingFromNineNodesToThreeLosesNothing(t *testing.T) {
 	requireEqual(t, false, slices.ContainsFunc(cluster.Nodes, hasReportedLoss))
 }
 
+func TestStoppingAQuorumOfAPartitionFailsNoSearch(t *testing.T) {
+	t.Parallel()
+	for name, stopNodes := range map[string]func(...*localcluster.Process){
+		"together": stopTogether,
+		"one by one": func(nodes ...*localcluster.Process) {
+			for _, node := range nodes {
+				node.Stop()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, localcluster.Config{NodeCount: 6})
+			load := newSequenceLoad(cluster)
+			load.pushDuring(t, []int{0, 1, 2}, func() {
+				ctx, cancel := context.WithCancel(t.Context())
+				go func() {
+					defer cancel()
+					stopNodes(cluster.Nodes[3:]...)
+				}()
+				for isStopped := false; !isStopped; {
+					isStopped = ctx.Err() != nil
+					for _, writer := range load.writers {
+						received := cluster.getClient(t, 0, writer.tenant).send(http.MethodGet, sequenceSearchPath, nil)
+						if received.statusCode != http.StatusOK {
+							t.Errorf("a search got status %d, expected 200: %s", received.statusCode, received.body)
+						}
+					}
+				}
+				discardDisks(t, cluster.Nodes[3:]...)
+			})
+			load.requireExactResults(t, 0, 1, 2)
+		})
+	}
+}
+
 func TestScalingToZeroAndBackLosesNothing(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ nodeCount, restartedCount, addedCount int }{

@@ -105,6 +105,8 @@ func Run(ctx context.Context, config Config) error {
 	// The services outlive the HTTP server, so that the requests in progress can finish; see shutdown.go.
 	flushCtx, cancelFlush := withGracePeriod(ctx, stopFlushTimeout)
 	defer cancelFlush()
+	replacementCtx, cancelReplacement := withGracePeriod(ctx, stopReplacementTimeout)
+	defer cancelReplacement()
 	drainCtx, cancelDrain := withGracePeriod(ctx, stopQueryTimeout)
 	defer cancelDrain()
 	servicesCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
@@ -116,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 		err := httpserver.Serve(httpCtx, listener, n, config.Logger)
 		<-startFinished
 		if s := n.runningServices.Load(); s != nil && ctx.Err() != nil {
+			s.waitForReplacement(replacementCtx)
 			hasFlushed = s.flushAndRecordStop(flushCtx, config.DataDirectory)
 			s.forwarding.WaitUntilIdle(drainCtx)
 		}

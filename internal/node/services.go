@@ -250,6 +250,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		Bucket: s.bucket, Node: s.identity, Client: s.client, GetStatuses: s.getReplicaStatuses, Clock: s.clock,
 		CheckFault: s.checkRingFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
 		IsBlockedPeer: func(id model.NodeID) bool { return s.connectivity.IsBlockedPeer(id) },
+		IsStopping:    func() bool { return n.lifetime.Err() != nil },
 		CheckNotMoved: s.cluster.CheckNotMoved, Versions: s.versions, DataDirectory: n.config.DataDirectory,
 		RestoreRegistration: func(ctx context.Context) error {
 			return ring.RestoreRegistration(ctx, s.bucket, s.getStart(), registration)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"ringlog/internal/ring"
@@ -12,7 +13,8 @@ import (
 // An orchestrator scales down with SIGTERM, and the disk may never return. A node that is told to stop therefore:
 //
 //  1. closes its HTTP listener, which makes it unready, and finishes the requests that it has accepted;
-//  2. refuses further records, and flushes those that it holds, until stopFlushTimeout after the signal;
+//  2. waits until stopReplacementTimeout after the signal for its replacement, if a partition would otherwise lose its quorum;
+//     then refuses further records, and flushes those that it holds, until stopFlushTimeout after the signal;
 //  3. records its stop in the bucket, within stopRecordTimeout;
 //  4. finishes the queries that other nodes have forwarded to it, until stopQueryTimeout after the signal;
 //  5. stops its services. The WAL stays on the disk.
@@ -22,9 +24,10 @@ import (
 //
 // All steps together stay below the 30 s after which Kubernetes sends SIGKILL.
 const (
-	stopFlushTimeout  = 21 * time.Second
-	stopRecordTimeout = 4 * time.Second
-	stopQueryTimeout  = 10 * time.Second
+	stopReplacementTimeout = 14 * time.Second
+	stopFlushTimeout       = 21 * time.Second
+	stopRecordTimeout      = 4 * time.Second
+	stopQueryTimeout       = 10 * time.Second
 )
 
 // withGracePeriod returns a context that ends gracePeriod after parent.
@@ -34,7 +37,21 @@ func withGracePeriod(parent context.Context, gracePeriod time.Duration) (context
 	return ctx, cancel
 }
 
-// flushAndRecordStop performs steps 2 and 3, while all services run. ctx limits the flush. It reports whether the
+// waitForReplacement flushes meanwhile, so that the wait takes no time from the final flush.
+func (s *services) waitForReplacement(ctx context.Context) {
+	if s.ingester == nil || s.readiness.supersession.Load() != nil || !s.rings.IsNeededUntilReplaced(ctx) {
+		return
+	}
+	s.logger.Info("waiting for a replacement, since a partition needs this node for its quorum")
+	ctx, cancel := context.WithCancel(ctx)
+	var flush sync.WaitGroup
+	flush.Go(func() { _ = s.ingester.Flush(ctx) }) // The final flush repeats it, and reports an error.
+	s.rings.WaitForReplacement(ctx)
+	cancel()
+	flush.Wait()
+}
+
+// flushAndRecordStop performs the rest of step 2 and step 3, while all services run. ctx limits the flush. It reports whether the
 // ingester is known to have nothing left.
 func (s *services) flushAndRecordStop(ctx context.Context, dataDirectory string) (hasFlushed bool) {
 	stop := ring.NewStop(s.rings.Current(), nil)

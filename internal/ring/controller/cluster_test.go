@@ -51,6 +51,7 @@ type fakeNode struct {
 	// stop and isUnregistered describe the node's registration.
 	stop           *ring.Stop
 	isUnregistered bool
+	isStopping     bool
 	// isCutFromController does not affect the node's peers. accusesPeers makes it report them all as silent.
 	isCutFromController, isCutFromBucket, accusesPeers bool
 	fencedAt                                           time.Time
@@ -126,7 +127,7 @@ func (c *fakeCluster) isPaired(partition ring.Partition) bool {
 }
 
 func (c *fakeCluster) getStatus(node *fakeNode) controller.NodeStatus {
-	reply := controller.NodeStatus{Node: node.Node}
+	reply := controller.NodeStatus{Node: node.Node, IsStopping: node.isStopping}
 	if node.ring == nil {
 		return reply
 	}

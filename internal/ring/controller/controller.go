@@ -59,6 +59,8 @@ type NodeStatus struct {
 	HasRetiredData bool `cbor:"5,keyasint"`
 	// ClusterVersion is the latest one that the node knows. It exceeds that of a ring that was rebuilt without any record of it.
 	ClusterVersion version.Cluster `cbor:"6,keyasint,omitzero"`
+	// IsStopping means that the node will soon exit; see stopping.go.
+	IsStopping bool `cbor:"7,keyasint,omitzero" since:"3"`
 	// IsLatestStart is set by the receiver; see SelectSurvivors.
 	IsLatestStart bool `cbor:"-"`
 }
@@ -249,6 +251,7 @@ func (d *decision) editRing(next *ring.State) error {
 	d.admitNodes()
 	d.findUnwritablePartitions()
 	d.replaceDeadNodes()
+	d.replaceStoppingNodes()
 	d.recoverLostPartitions()
 	// The steps run in reverse order of a placement's life, so that each takes one step per version.
 	d.retirePlacements()

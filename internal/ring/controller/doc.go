@@ -50,7 +50,8 @@
 // (60 s by default), and the controller's own polls have failed for half of that. A node whose RPC connections work in
 // only one direction answers no poll, and gives up the lease. A node that has recorded its stop becomes down once the
 // ring and the set of running nodes have been unchanged for 5 s, if one of its partitions has no running quorum. So
-// does any unreachable node 5 s after it has left a replica in sync alone. No ingester is replaced:
+// does any unreachable node 5 s after it has left a replica in sync alone. A stopping node that a quorum needs becomes down at
+// once; see stopping.go. No other ingester is replaced:
 //
 //   - while fewer than three ingesters are reachable;
 //   - while most of its zone is unreachable, unless it is the zone's only ingester;

@@ -103,7 +103,7 @@ func (d *decision) admitNodes() {
 		candidate, isCandidate := d.candidates[target.ID]
 		known, isKnown := d.next.GetNode(target.ID)
 		reply := d.replies[target.ID]
-		if isCandidate && reply.Node.Generation >= candidate.node.Generation && (!isKnown || !known.IsServing()) {
+		if isCandidate && !reply.IsStopping && reply.Node.Generation >= candidate.node.Generation && (!isKnown || !known.IsServing()) {
 			joining = append(joining, reply.Node)
 			waits = append(waits, d.now.Sub(candidate.firstReport))
 		}

@@ -31,6 +31,7 @@ type follower struct {
 
 func (f *follower) run(ctx context.Context) {
 	admissionBackoff := wait.Backoff{Min: minAdmissionInterval, Max: maxAdmissionInterval}
+	isNeeded := false // See WaitForReplacement.
 	for ctx.Err() == nil {
 		if !time.Now().Before(f.nextLeaseCheck) && f.checkLease(ctx) {
 			f.lease = f.runTerm(ctx, f.lease)
@@ -46,13 +47,19 @@ func (f *follower) run(ctx context.Context) {
 		if needsAdmission {
 			delay = admissionBackoff.Next()
 		}
-		if needsAdmission || controller.HasSilentPeer(f.config.GetStatuses()) {
+		if needsAdmission || isNeeded || controller.HasSilentPeer(f.config.GetStatuses()) {
 			if err := f.sendReport(ctx, f.lease.Holder); err != nil {
 				f.config.Logger.Debug("cannot report to the ring controller", "controller", f.lease.Holder.ID, "error", err)
 				f.nextLeaseCheck = time.Now().Add(min(delay, time.Until(f.nextLeaseCheck)))
 			}
 		}
-		wait.Sleep(ctx, min(delay, time.Until(f.nextLeaseCheck)))
+		select {
+		case <-f.reportSignal:
+			isNeeded = true
+		case <-time.After(min(delay, time.Until(f.nextLeaseCheck))):
+			isNeeded = false
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -47,7 +47,7 @@ func (s *Service) handlePoll(ctx context.Context, request pollRequest) (controll
 		defer cancel()
 		_, _ = s.WaitForVersion(ctx, request.RingVersion) // The reply shows whether the refresh succeeded.
 	}
-	reply := controller.NodeStatus{Node: s.config.Node, ClusterVersion: s.config.Versions.GetActive()}
+	reply := controller.NodeStatus{Node: s.config.Node, ClusterVersion: s.config.Versions.GetActive(), IsStopping: s.isStopping()}
 	if r := s.Current(); r != nil {
 		reply.ClusterID = r.ClusterID
 		reply.RingVersion = r.Version

@@ -42,6 +42,8 @@ type Config struct {
 	HasRetiredData func() bool
 	// CheckFault returns the node's local fault, during which it answers no poll and is not the controller. It may be nil.
 	CheckFault func() error
+	// IsStopping reports whether the node's shutdown has begun. It may be nil.
+	IsStopping func() bool
 	// Publish performs a publication for the controller, and returns the argument of controller.Controller.MarkPublished.
 	Publish func(context.Context, controller.Publication) (latestTimestamp int64, err error)
 	// RestoreRegistration calls ring.RestoreRegistration for this start. It may be nil.
@@ -76,6 +78,8 @@ type Service struct {
 	// observedVersion is the highest version passed to Observe since the last refresh started.
 	observedVersion atomic.Uint64
 	refreshSignal   wait.Signal
+	// reportSignal makes the node report to the controller at once.
+	reportSignal wait.Signal
 
 	// term is not nil while this node runs the controller.
 	term atomic.Pointer[term]
@@ -113,7 +117,7 @@ func New(config Config) *Service {
 	if config.MeasureHealth == nil {
 		config.MeasureHealth = func() NodeHealth { return NodeHealth{} }
 	}
-	s := &Service{config: config, provider: ring.NewStaticProvider(nil), refreshSignal: wait.NewSignal()}
+	s := &Service{config: config, provider: ring.NewStaticProvider(nil), refreshSignal: wait.NewSignal(), reportSignal: wait.NewSignal()}
 	s.stored.Store(&ring.Stored{})
 	s.minVersion.Store(config.MinRingVersion)
 	s.restoreLastTime()
