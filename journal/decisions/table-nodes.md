@@ -87,7 +87,7 @@ node has its own view of the roles. It found no wrong result, and 10,000 seeds p
 rules, and a test fails for each. The simulation did find three losses of progress that the model lacked:
 
 1. **Two slices at two owners waited for each other's claims** until their timeout. The model rejected every slice that it
-   could not commit. A slice now returns to its flusher after 5 s, and ignores other claims after four such waits.
+   could not commit. A slice now returns to its flusher after 5 s, and after four such waits commits its copies as unchecked objects ([why](slices.md)).
 2. **A table that is short of memory evicted a slice's oldest second with the slice's own rows**, in every attempt. After
    a second such verdict, the uploaded objects are committed unchecked.
 3. **The usage read all neighbors of each slice** within the commit, after an abandonment or a rebuild. At full load those

@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/parallel"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/table"
 )
 
 var tableSeedCount = flag.Int("table-seeds", 150, "number of seeds of TestTableUnderRandomFaults")
@@ -248,6 +249,41 @@ func TestTableWithoutFaultsEncodesEachEntryOnce(t *testing.T) {
 	} {
 		if (eventCounts[name] > 0) != isExpected {
 			t.Errorf("%d times: %s", eventCounts[name], name)
+		}
+	}
+}
+
+// A second encoding would take entries from the claims of other slices, which would then be encoded again too.
+func TestTableSliceWhoseHolderIsNeverCommittedIsEncodedOnce(t *testing.T) {
+	for _, isClaimExpired := range []bool{false, true} {
+		w := newTableWorld(1)
+		defer w.stopTasks()
+		w.maxEncodingTime = time.Second
+		w.setAllRoles(tableRoles{owner: formatTableNode(0), tableNodes: []model.NodeID{formatTableNode(1)}})
+		for host := range tableNodeCount {
+			w.restartTableNode(host)
+		}
+		w.addRecord(tableWorkload{})
+		record, claimant, flusher := w.records[0], w.tableNodes[2], w.tableNodes[3]
+		w.startTask(claimant.process, func() {
+			source := catalog.Source{Partition: record.partition + 1}
+			source.IDs.Add(record.id)
+			w.checkError(claimant.tables.PublishSlice(context.Background(), tableTenant, source, func(ctx context.Context, slice *table.Slice) error {
+				_, err := slice.ClaimRows(ctx, w.computeRows(record.copies))
+				w.sleep(time.Hour)
+				return err
+			}))
+		})
+		w.runFor(time.Second)
+		claimant.process.isKilled = true
+		if isClaimExpired {
+			w.runFor(30 * time.Second)
+		}
+		w.startTask(flusher.process, func() { flusher.flushRecords(w.records) })
+		w.runFor(30 * time.Second)
+		hasSpareObject := w.eventCounts["a spare object is written"] > 0
+		if w.violation != nil || !record.isPublished || w.eventCounts["a slice is written again"] > 0 || hasSpareObject == isClaimExpired {
+			t.Errorf("isClaimExpired %t: isPublished %t, events %v, violation %v", isClaimExpired, record.isPublished, w.eventCounts, w.violation)
 		}
 	}
 }

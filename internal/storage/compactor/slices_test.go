@@ -118,7 +118,9 @@ func TestSliceInTheRangeOfALostObjectReadsNoOtherObject(t *testing.T) {
 		readIngestedBytes := func() int64 {
 			return require.Value(n.node.store.ReadManifest(t.Context(), largeTenant)).GetIngestionCounter().RawBytes
 		}
-		expected, keptKey := readIngestedBytes(), n.listObjects(largeTenant)[0].Key()
+		expected, keptKey := readIngestedBytes()+250, n.listObjects(largeTenant)[0].Key()
+		// The table learns of the abandonment from the validation of this line, which has 250 bytes.
+		requireNoError(t, n.publishSlice(n.newRecord(push{largeTenant, 1, 1, time.Second})))
 		n.bucket.SetHook(func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
 			if key == keptKey {
 				t.Errorf("the commit reads object %s", key)

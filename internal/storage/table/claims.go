@@ -51,8 +51,6 @@ type claimRequest struct {
 	SliceID uint64         `cbor:"1,keyasint"`
 	Source  catalog.Source `cbor:"2,keyasint"`
 	Rows    batch          `cbor:"3,keyasint,omitempty"`
-	// IgnoresClaims makes only the objects of the current root holders.
-	IgnoresClaims bool `cbor:"4,keyasint,omitempty"`
 }
 
 // beginClaim replaces the earlier claims of the request's records. A replica that takes over from a failed flusher would
@@ -89,7 +87,7 @@ func (t *Table) claimRows(request *claimRequest, now time.Time) ([]Kind, error) 
 	kinds := make([]Kind, 0, request.Rows.countRows())
 	for _, group := range request.Rows {
 		if group.Second >= minSecond && group.countRows() > 0 {
-			kinds = t.claimGroup(own, group, request.IgnoresClaims, kinds)
+			kinds = t.claimGroup(own, group, kinds)
 			continue
 		}
 		for range group.countRows() {
@@ -99,7 +97,7 @@ func (t *Table) claimRows(request *claimRequest, now time.Time) ([]Kind, error) 
 	return kinds, nil
 }
 
-func (t *Table) claimGroup(own *claim, group rowGroup, ignoresClaims bool, kinds []Kind) []Kind {
+func (t *Table) claimGroup(own *claim, group rowGroup, kinds []Kind) []Kind {
 	set := t.lockSet(t.seconds, group, true)
 	defer set.mutex.Unlock()
 	value := t.addHolder(set, &own.holder)
@@ -107,7 +105,7 @@ func (t *Table) claimGroup(own *claim, group rowGroup, ignoresClaims bool, kinds
 		digest, level := group.getRow(index)
 		kind := KindNew
 		empty := set.visitSlots(digest, func(found *slot) {
-			if other := set.holders[found.getValue()]; other.isClaimed() && !ignoresClaims || t.current.listsHolder(other) {
+			if other := set.holders[found.getValue()]; other.isClaimed() || t.current.listsHolder(other) {
 				kind = max(kind, found.getCopyKind(level))
 			}
 		})

@@ -25,8 +25,8 @@ const (
 	renewalAge, renewalTimeout = 2 * time.Second, time.Second
 	// maxTransactionAge is how long a flusher allocates object IDs in an epoch without reading the manifest again.
 	maxTransactionAge = 10 * time.Second
-	// maxWaitCount is the number of verdictWaiting after which a slice ignores other claims. Its holder may be unable to
-	// upload, or may wait for this slice at another owner. Whichever of the two comes second is then encoded again.
+	// maxWaitCount is the number of verdictWaiting after which a slice commits its spare objects as unchecked ones. Encoding it again
+	// would take entries from the claims of other slices. Those would be encoded again in turn, and with many resends that never ends.
 	maxWaitCount = 4
 	// maxWriteCount bounds how often one call of PublishSlice encodes its records.
 	maxWriteCount = 4
@@ -144,7 +144,7 @@ func (l *Slice) claimRows(ctx context.Context) ([]Kind, error) {
 				if claimedNodes[index] == nodes[index] || len(divided[index].batch) == 0 {
 					return nil
 				}
-				return &claimRequest{SliceID: l.id, Source: l.Source, Rows: divided[index].batch, IgnoresClaims: l.waitCount >= maxWaitCount}
+				return &claimRequest{SliceID: l.id, Source: l.Source, Rows: divided[index].batch}
 			},
 		})
 		for index, reply := range replies {
@@ -242,12 +242,13 @@ func (l *Slice) commit(ctx context.Context) (isCommitted bool, _ error) {
 			s.metrics.commitDelays.Observe(s.environment.MonotonicNow().Sub(start).Seconds())
 			return true, nil
 		case reply.Verdict == verdictWaiting:
-			if l.waitCount++; l.waitCount < maxWaitCount {
-				continue
+			if l.waitCount++; l.waitCount >= maxWaitCount {
+				l.clearFlags(false)
 			}
+			continue
 		case reply.Verdict == verdictExpired && l.hasExpired:
 			// A table is so short of memory that its horizon would overtake each further attempt too.
-			l.clearFlags()
+			l.clearFlags(true)
 			continue
 		case reply.Verdict == verdictExpired:
 			l.hasExpired = true
@@ -264,12 +265,13 @@ func (l *Slice) commit(ctx context.Context) (isCommitted bool, _ error) {
 
 func countUnchecked(kinds []Kind) int { return bytes.Count(kinds, []Kind{KindUnchecked}) }
 
-// clearFlags makes all objects of the slice unchecked, which is always valid.
-func (l *Slice) clearFlags() {
-	l.service.metrics.uncheckedRows.Add(float64(len(l.kinds) - countUnchecked(l.kinds)))
+// clearFlags makes the spare objects of the slice unchecked, and with includesChecked all. That is always valid.
+func (l *Slice) clearFlags(includesChecked bool) {
 	for index := range l.objects {
-		uploaded := &l.objects[index]
-		uploaded.IsChecked, uploaded.IsSpare, uploaded.IsSealed = false, false, false
+		if uploaded := &l.objects[index]; uploaded.IsSpare || uploaded.IsChecked && includesChecked {
+			uploaded.IsChecked, uploaded.IsSpare, uploaded.IsSealed = false, false, false
+			l.service.metrics.uncheckedRows.Add(float64(uploaded.Section.EntryCount))
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ type verdict uint8
 const (
 	// verdictValid permits the commit. As the owner's reply, it means that the slice is committed.
 	verdictValid verdict = iota
-	// verdictWaiting means that another claim, which is not ready for its commit, holds an entry of a spare object.
+	// verdictWaiting means that an entry of a spare object has no holder yet. Another slice has probably claimed it.
 	verdictWaiting
 	// verdictRejected means that the objects are not committed, and that the flusher must claim its rows again.
 	verdictRejected
@@ -55,17 +55,15 @@ type validation struct {
 	minSecond int64
 	// sliceIndexes has the holders of the group's checked objects.
 	sliceIndexes map[*holder]int
-	isInGroup    map[uint64]bool
 }
 
 // validateSlices returns a finding for each slice of group.
 func (t *Table) validateSlices(name rootName, group []sliceObjects, now time.Time) ([]finding, error) {
-	v := validation{Table: t, sliceIndexes: map[*holder]int{}, isInGroup: map[uint64]bool{}}
+	v := validation{Table: t, sliceIndexes: map[*holder]int{}}
 	// holders has the checked objects of each slice, and then its spare ones.
 	holders := make([][]*holder, len(group))
 	t.mutex.Lock()
 	for index, member := range group {
-		v.isInGroup[member.SliceID] = true
 		for position, described := range slices.Concat(member.Checked, member.Spare) {
 			holders[index] = append(holders[index], t.ensureHolder(&described, now))
 			if position < len(member.Checked) {
@@ -127,7 +125,7 @@ func (v *validation) validateObject(h *holder, sliceIndex int, result *finding) 
 		set := v.lockSet(v.seconds, group, false)
 		if set == nil {
 			// A checked object has put its own rows in the set, so this one is spare, and has no holder.
-			result.Verdict = max(result.Verdict, verdictRejected)
+			result.Verdict = max(result.Verdict, verdictWaiting)
 			return
 		}
 		for index := 0; index < group.countRows() && result.Verdict < verdictRejected; index++ {
@@ -163,7 +161,7 @@ func (v *validation) validateCheckedRow(set *rowSet, group rowGroup, index int, 
 // validateSpareRow enforces I14. The holder needs the same level, since a count omits the spare copy.
 func (v *validation) validateSpareRow(set *rowSet, group rowGroup, index int, result *finding) {
 	digest, level := group.getRow(index)
-	isInRoot, isClaimed, holderIndex := false, false, -1
+	isInRoot, holderIndex := false, -1
 	set.visitSlots(digest, func(found *slot) {
 		other := set.holders[found.getValue()]
 		otherIndex, isMember := v.sliceIndexes[other]
@@ -177,26 +175,20 @@ func (v *validation) validateSpareRow(set *rowSet, group rowGroup, index int, re
 			isInRoot = true
 		case isMember && (holderIndex < 0 || otherIndex < holderIndex):
 			holderIndex = otherIndex
-		case other.isClaimed() && !v.isInGroup[other.claim.sliceID]:
-			// The objects of a member show what it holds. A wait for its claim could last forever.
-			isClaimed = true
 		}
 	})
 	switch {
 	case isInRoot:
 	case holderIndex >= 0:
 		addIndex(&result.Dependencies, holderIndex)
-	case isClaimed:
-		result.Verdict = max(result.Verdict, verdictWaiting)
 	default:
-		result.Verdict = verdictRejected
+		result.Verdict = max(result.Verdict, verdictWaiting)
 	}
 }
 
 // decideVerdicts combines the findings of all ranges about sliceCount slices. The valid slices can be committed together.
 //
-// Of two slices with a conflict, the later one is rejected. A slice is not better than those that it depends on. It is
-// also rejected with them, because a table that has lost its claim would give them the same advice again.
+// Of two slices with a conflict, the later one is rejected. A slice waits unless those that it depends on are valid.
 func decideVerdicts(findingsByRange [][]finding, sliceCount int) []verdict {
 	verdicts := make([]verdict, sliceCount)
 	for index := range verdicts {
@@ -214,7 +206,7 @@ func decideVerdicts(findingsByRange [][]finding, sliceCount int) []verdict {
 		for _, findings := range findingsByRange {
 			for index := range verdicts {
 				for _, other := range findings[index].Dependencies {
-					if inherited := min(verdicts[other], verdictRejected); inherited > verdicts[index] {
+					if inherited := min(verdicts[other], verdictWaiting); inherited > verdicts[index] {
 						verdicts[index], hasChanged = inherited, true
 					}
 				}
