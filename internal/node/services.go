@@ -273,7 +273,8 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	})
 	s.usage = s.newUsageService(n.config.DataDirectory)
 	s.compactor = n.newCompactor(s)
-	s.selector, s.tables = s.newSelector(), n.newTables(s)
+	s.selector = s.newSelector()
+	s.tables = n.newTables(s)
 	s.usesSlices = func() bool { return n.config.UsesSlices && s.versions.IsActive(table.Feature) }
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,

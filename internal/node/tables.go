@@ -28,7 +28,8 @@ func (s *services) newSelector() *placement.Selector {
 func (n *node) newTables(s *services) *table.Service {
 	return table.New(table.Config{
 		Store: s.catalog.Store, Cluster: tableCluster{s}, CommitChange: s.compactor.CommitSlices, MaxBytes: s.memoryLimit / tableDivisor,
-		DiskCache: s.diskCache, Scheduler: s.scheduler, Memory: s.memory, Logger: s.logger, Registerer: n.registry,
+		ListNextTableNodes: s.selector.ListNextTableNodes,
+		DiskCache:          s.diskCache, Scheduler: s.scheduler, Memory: s.memory, Logger: s.logger, Registerer: n.registry,
 	})
 }
 

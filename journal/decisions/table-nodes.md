@@ -93,9 +93,19 @@ rules, and a test fails for each. The simulation did find three losses of progre
 3. **The usage read all neighbors of each slice** within the commit, after an abandonment or a rebuild. At full load those
    are tens of thousands of objects. Slices now take the upper bound without that comparison.
 
+## What a cluster found
+
+33 nodes of 6 cores ran `1f95f5f1` at 1.8M lines/s, and one was killed. Before that, a slice waited 0.3 to 0.5 s for its commit, and
+the tables answered every count. A minute later the ring dropped the node's partition, and took it back after 7 s. That crossed the
+boundary between 8 and 4 ranges. All tables loaded again, with twice the rows and beyond their memory, and publishing stalled for
+over 30 s. The guess that a power of two "seldom changes" was wrong for exactly the event that matters.
+
+Down nodes now count toward the ranges. And unless a table's node is silent, its successor must have been the choice for 30 s, in
+the last 20 of which the owner has it load. That also covers a node that returns or joins.
+
 ## Not done
 
-- A failed table node stops the claims, and so the encoding, of its tenant for 10 to 13 s, by the figures above. Its return
-  stops them for another load. A standby that gets the same rows would remove the loads, for twice the memory.
+- A failed table node stops the claims, and so the encoding, of its tenant for 10 to 13 s, by the figures above. A standby
+  that gets the same rows would remove the load, for twice the memory.
 - A flusher hashes again what a count has hashed on the same node.
 - The comparison stays for small tenants, old timestamps and functions that depend on order, so counts have two methods.

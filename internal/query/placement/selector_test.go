@@ -54,14 +54,47 @@ func TestSilentTableNodeMovesOnlyItsRange(t *testing.T) {
 	}
 	require.Equal(t, [2]int{16, 17}, [2]int{len(nodes), countDistinct(nodes)})
 	for index, silent := range nodes {
-		s.isSilent = map[model.NodeID]bool{silent: true}
+		s.isSilent[silent] = true
 		require.Equal(t, nodes, s.ListTableNodes("acme"))
 		s.now = s.now.Add(replacementDelay)
 		replaced := s.ListTableNodes("acme")
 		require.Equal(t, [2]any{17, false}, [2]any{countDistinct(replaced), slices.Contains(replaced, silent)})
-		replaced[index] = silent
-		require.Equal(t, nodes, replaced)
+		require.Equal(t, nodes, slices.Replace(slices.Clone(replaced), index, index+1, silent))
+		s.isSilent[silent] = false
+		s.requireHandover(t, replaced, nodes)
 	}
+}
+
+// requireHandover requires that the nodes change from previous to next, after a period in which those are preloaded.
+func (s *testSelector) requireHandover(t *testing.T, previous, next []model.NodeID) {
+	t.Helper()
+	for _, step := range []struct {
+		delay    time.Duration
+		expected [2][]model.NodeID
+	}{{0, [2][]model.NodeID{previous}}, {preloadDelay, [2][]model.NodeID{previous, next}}, {handoverDelay - preloadDelay, [2][]model.NodeID{next}}} {
+		s.now = s.now.Add(step.delay)
+		require.Equal(t, step.expected, [2][]model.NodeID{s.ListTableNodes("acme"), s.ListNextTableNodes("acme")})
+	}
+}
+
+func TestRangesOutlastADownNodeAndChangeByAHandover(t *testing.T) {
+	s := newTestSelector(t, 33)
+	whole, nodes := s.GetRing(), s.ListTableNodes("acme")
+	failed := slices.IndexFunc(whole.Nodes, func(node ring.Node) bool {
+		return !slices.Contains(nodes, node.ID) && node.ID != s.ListOwners("acme", 1)[0].ID
+	})
+	setState := func(state ring.NodeState) {
+		current := whole.Clone()
+		current.Nodes[failed].State, current.Placements[0].Partitions = state, current.Placements[0].Partitions[1:]
+		changed := require.Value(ring.New(current))
+		s.GetRing = func() *ring.Ring { return changed }
+	}
+	setState(ring.StateDown)
+	require.Equal(t, [2]any{8, nodes}, [2]any{len(nodes), s.chooseTableNodes(s.GetRing(), "acme")})
+	setState(ring.StateRemoved)
+	fewer := s.chooseTableNodes(s.GetRing(), "acme")
+	require.Equal(t, 4, len(fewer))
+	s.requireHandover(t, nodes, fewer)
 }
 
 func TestSmallClusterHasOneTableNodeBesideTheOwner(t *testing.T) {

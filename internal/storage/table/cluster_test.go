@@ -53,7 +53,8 @@ func newTestCluster(t testing.TB, nodeCount int, configure func(*Config, *catalo
 		n.client = transport.NewClient(transport.ClientConfig{ClusterID: transporttest.GetClusterID(t), Local: n.server, Logger: logger})
 		storeConfig := catalog.Config{Bucket: c.bucket, IsFeatureActive: func(version.Feature) bool { return true }}
 		config := Config{
-			Cluster: n, MaxBytes: 1 << 30, Scheduler: sched.New(2), Logger: logger,
+			ListNextTableNodes: func(string) []model.NodeID { return nil },
+			Cluster:            n, MaxBytes: 1 << 30, Scheduler: sched.New(2), Logger: logger,
 			DiskCache: require.Value(diskcache.Open(diskcache.Config{Directory: t.TempDir(), GetFreeBytes: vfs.GetFreeBytes})),
 			CommitChange: func(ctx context.Context, transaction *catalog.Transaction, change catalog.Change) error {
 				_, err := transaction.Commit(ctx, change)

@@ -3,7 +3,6 @@ package table
 import (
 	"context"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"ringlog/internal/catalog"
@@ -33,14 +32,15 @@ func (s *Service) GetMaxTimeRange(manifest *catalog.Manifest) model.TimeRange {
 // BeginCount starts a count of the entries in timeRange that no checked object of manifest has. The caller ends it, also
 // after an error.
 func (s *Service) BeginCount(ctx context.Context, tenant string, manifest *catalog.Manifest, timeRange model.TimeRange) (Count, error) {
-	started := Count{Tenant: tenant, Nodes: s.config.Cluster.ListTableNodes(tenant), TimeRange: timeRange}
-	if index := slices.IndexFunc(started.Nodes, func(node model.NodeID) bool { return !s.config.Cluster.IsReachable(node) }); index >= 0 {
-		return Count{}, status.Errorf(status.Unavailable, "table node %s is unreachable", started.Nodes[index])
-	}
 	named, err := s.nameRoot(ctx, tenant, manifest)
 	if err != nil {
 		return Count{}, err
 	}
+	return s.beginCountOn(ctx, s.config.Cluster.ListTableNodes(tenant), tenant, named, timeRange)
+}
+
+func (s *Service) beginCountOn(ctx context.Context, nodes []model.NodeID, tenant string, named *namedRoot, timeRange model.TimeRange) (Count, error) {
+	started := Count{Tenant: tenant, Nodes: nodes, TimeRange: timeRange}
 	request := &countBeginRequest{Root: named.delta.Name, Seconds: getSecondRange(timeRange)}
 	states, err := callTables[countState](ctx, s, tableCall[countBeginRequest]{
 		tenant: tenant, nodes: started.Nodes, method: transport.MethodBeginCount, root: named,

@@ -109,6 +109,10 @@ func callTables[Reply, Request any](ctx context.Context, s *Service, call tableC
 		if request.Body = call.getRequest(index); request.Body == nil {
 			return nil
 		}
+		if !s.config.Cluster.IsReachable(call.nodes[index]) {
+			// A new connection to a paused node would hang beyond the time of its replacement.
+			return status.Errorf(status.Unavailable, "table node %s is unreachable", call.nodes[index])
+		}
 		if call.root != nil {
 			request.Root = call.root.delta
 		}

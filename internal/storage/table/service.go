@@ -55,6 +55,8 @@ type Config struct {
 	Cluster Cluster
 	// CommitChange commits the slices in change, and adds to it what does not depend on their validation.
 	CommitChange func(ctx context.Context, transaction *catalog.Transaction, change catalog.Change) error
+	// ListNextTableNodes returns what Cluster.ListTableNodes will soon return, or nil if that is not changing. Run requires it.
+	ListNextTableNodes func(tenant string) []model.NodeID
 	// MaxBytes bounds the tables of this node together.
 	MaxBytes int64
 	// Horizon is how far a table reaches back from the newest committed timestamp that has passed.
@@ -133,8 +135,15 @@ func (s *Service) RegisterMethods(server *transport.Server) {
 	}
 }
 
-// Run calls Maintain until ctx ends.
+// Run calls Maintain, and prepares the handovers of tables, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	var preloads sync.WaitGroup
+	defer preloads.Wait()
+	preloads.Go(func() {
+		for s.environment.Sleep(ctx, preloadInterval) == nil {
+			s.preloadTables(ctx)
+		}
+	})
 	for s.environment.Sleep(ctx, MaintenanceInterval) == nil {
 		s.Maintain(ctx)
 	}
@@ -192,10 +201,14 @@ func (s *Service) findOversizedTable() (largest *servedTable) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var totalBytes, largestBytes int64
+	now := s.environment.MonotonicNow()
 	for _, t := range s.tables {
 		size := t.byteCount.Load()
+		if totalBytes += size; now.Sub(t.lastUse) >= currentRootTimeout {
+			size += s.config.MaxBytes // A table that has been handed over shrinks before those in use.
+		}
 		// The multiplier breaks a tie, which a simulation must not leave to the order of a map.
-		if totalBytes += size; largest == nil || size > largestBytes || size == largestBytes && t.multiplier > largest.multiplier {
+		if largest == nil || size > largestBytes || size == largestBytes && t.multiplier > largest.multiplier {
 			largest, largestBytes = t, size
 		}
 	}

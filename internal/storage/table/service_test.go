@@ -55,6 +55,20 @@ func TestNewTableLoadsCachedRowsAndDecodesLostOnes(t *testing.T) {
 	require.Equal(t, testTenant, tenant) // An erasure selects the cached files of a tenant by that.
 }
 
+func TestOwnerPreloadsTheNextTableNodes(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4, func(config *Config, _ *catalog.Config) {
+		config.ListNextTableNodes = func(string) []model.NodeID { return []model.NodeID{"3"} }
+	})
+	c.publishRun(newRun(0, 500))
+	c.waitUntilOwnerIsIdle()
+	c.nodes[0].preloadTables(t.Context())
+	require.Equal(t, 500, testutil.ToFloat64(c.nodes[3].metrics.loadedRows))
+	c.setTableNodes(3)
+	require.Equal(t, [3]int{KindCopy: 100}, c.publishRun(newRun(0, 100)))
+	require.Equal(t, 500, testutil.ToFloat64(c.nodes[3].metrics.loadedRows))
+}
+
 func TestUnreadableObjectMovesTheHorizon(t *testing.T) {
 	t.Parallel()
 	for name, damageObject := range map[string]func(*testCluster, *catalog.Object) error{
