@@ -190,3 +190,42 @@ func BenchmarkColdTraceSearch(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkManyObjects measures the cost of an object apart from its lines. A bursting service has about 45,000 in production. Each
+// here has two short blocks of each of three services.
+func BenchmarkManyObjects(b *testing.B) {
+	const objectCount, serviceCount, runEntries = 45_000, 3, 16
+	layout := incidentLayout
+	layout.options = block.WriterOptions{Codec: block.CodecShred, BlockBytes: 512, MinServiceBytes: 1, HasSearchPrefix: true}
+	layout.cache = mustSucceed(diskcache.Open(diskcache.Config{Directory: b.TempDir(), GetFreeBytes: vfs.GetFreeBytes}))
+	c := newTestCluster(b, 20, func(config *query.Config) {
+		config.Memory, config.DiskCache = memorytest.NewManager(b, 3<<30), layout.cache
+	})
+	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(b.Context(), testTenant))
+	random := rand.New(rand.NewPCG(1, 1))
+	var change catalog.Change
+	for object := range int64(objectCount) {
+		runs := make([]model.Run, serviceCount)
+		for service := range runs {
+			runs[service].Key = newKey("service_name", fmt.Sprint("s", service))
+			for index := range int64(runEntries) {
+				runs[service].Entries = append(runs[service].Entries, model.Entry{
+					Timestamp: testStart + 1 + (object*runEntries+index)*int64(incidentDuration/objectCount/runEntries),
+					Line:      fmt.Appendf(nil, `{"msg":"request completed","trace":"%016x%016x"}`, random.Uint64(), random.Uint64()),
+				})
+			}
+		}
+		change.Add = append(change.Add, c.uploadRun(transaction, runs, layout)...)
+	}
+	mustSucceed(transaction.Commit(b.Context(), change))
+	c.publishedThrough = testStart + int64(incidentDuration)
+	search := func() {
+		text := fmt.Sprintf(`{service_name="s1"} |= "OutOfMemory%d"`, random.Uint32())
+		mustSucceed(c.queriers[0].Logs.QueryLogs(b.Context(), newLogRequest(text, logs.Backward, 1000)))
+	}
+	search()
+	for b.Loop() {
+		search()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*objectCount), "ns/object")
+}
