@@ -172,7 +172,7 @@ func BenchmarkScanService(b *testing.B) {
 	}
 	queries := map[string]ScanOptions{
 		"count": {}, "absent": {LineFilter: newFilter("quota exhausted")}, "common": {LineFilter: newFilter("refused")},
-		"id": {LineFilter: newFilter(absentID)}, "metadata": {MetadataEquals: []model.Label{{Name: "trace_id", Value: absentID}}},
+		"id": {LineFilter: newFilter(absentID)}, "metadata": {MetadataEquals: []RequiredLabel{{"trace_id", []string{absentID}}}},
 	}
 	runFixtures(b, func(b *testing.B, f *fixture) {
 		for _, name := range slices.Sorted(maps.Keys(queries)) {

@@ -127,7 +127,7 @@ func FuzzBlock(f *testing.F) {
 		for _, options := range []ScanOptions{
 			scanAll,
 			{TimeRange: model.TimeRange{Min: -10, Max: 1 << 62}, LineFilter: substringFilter("x")},
-			{TimeRange: model.AllTime, LineFilter: substringFilter("00:01"), MetadataEquals: []model.Label{{Name: "attempt", Value: "10"}}},
+			{TimeRange: model.AllTime, LineFilter: substringFilter("00:01"), MetadataEquals: []RequiredLabel{{"attempt", []string{"10"}}}},
 			{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(t, model.MatchNotEqual, "pod", "a")}},
 		} {
 			blocks := []Info{info}

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
+	"ringlog/internal/textsearch"
 )
 
 // An ID sketch is a stored Bloom filter of the ID windows in the lines, the metadata and the stream keys of one object. All bits of a
@@ -135,26 +136,34 @@ type IDSearch struct {
 
 // NewIDSearch returns nil unless each entry that options select has one of some ID windows.
 func NewIDSearch(options ScanOptions) *IDSearch {
+	requirement := options.getRequirement()
 	for _, label := range options.MetadataEquals {
-		for key := range listIDKeys([]byte(label.Value)) {
-			return &IDSearch{keys: []uint64{key}}
-		}
+		requirement = slices.Concat(requirement, label.getRequirement())
 	}
-	for _, clause := range options.getRequirement() {
-		search := &IDSearch{}
+	if keys := findIDKeys(requirement); keys != nil {
+		return &IDSearch{keys: keys}
+	}
+	if options.ParsedLabel == nil {
+		return nil
+	}
+	if keys := findIDKeys(options.ParsedLabel.getRequirement()); keys != nil {
+		return &IDSearch{keys: keys, isParsed: true}
+	}
+	return nil
+}
+
+// findIDKeys returns a key of each literal of the first clause whose literals all have one, or nil.
+func findIDKeys(requirement textsearch.Requirement) []uint64 {
+	for _, clause := range requirement {
+		var keys []uint64
 		for _, literal := range clause.GetLiterals() {
 			for key := range listIDKeys(literal.Text()) {
-				search.keys = append(search.keys, key)
+				keys = append(keys, key)
 				break
 			}
 		}
-		if len(search.keys) == len(clause.GetLiterals()) {
-			return search
-		}
-	}
-	if options.ParsedLabel != nil {
-		for key := range listIDKeys([]byte(options.ParsedLabel.Value)) {
-			return &IDSearch{keys: []uint64{key}, isParsed: true}
+		if len(keys) == len(clause.GetLiterals()) {
+			return keys
 		}
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
-	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
 
@@ -15,7 +14,7 @@ const maxRequestedFrames = 2
 
 // ParsedLabelTest describes a label that the caller requires. An entry has it as a stream label, as metadata or in its line.
 type ParsedLabelTest struct {
-	model.Label
+	RequiredLabel
 	// Excludes returns true only if none of lines has the label.
 	Excludes func(lines shred.Column) (bool, error)
 	// ListValues lists the values that the lines give the label. Tests with equal sources list the same values.
@@ -66,14 +65,14 @@ func (p *prefilter) prepare(options *ScanOptions) {
 		p.prediction.frames = frameSet(shred.PredictSections(p.lineRequirement)) << firstLineFrame
 	}
 	if p.hasParsedLabel = options.ParsedLabel != nil; p.hasParsedLabel {
-		requirement := textsearch.NewLiteral(options.ParsedLabel.Value).Requirement()
+		requirement := options.ParsedLabel.getRequirement()
 		// The test reads one field, so it needs fewer sections than a search of whole lines.
 		sections := shred.PredictSections(requirement) & (1<<shred.SectionDirectory | 1<<shred.SectionIDPrefixes)
 		p.prediction.frames |= 1<<frameHead | frameSet(sections)<<firstLineFrame
 	}
 	p.valueRequirements = p.valueRequirements[:0]
 	for _, label := range options.MetadataEquals {
-		requirement := textsearch.NewLiteral(label.Value).Requirement()
+		requirement := label.getRequirement()
 		p.valueRequirements = append(p.valueRequirements, requirement)
 		p.prediction.frames |= 1<<frameNames | frameSet(shred.PredictSections(requirement))<<firstMetadataFrame
 	}
@@ -251,7 +250,7 @@ func (s *Scanner) prefilterMetadata(block *Rows) (bool, error) {
 		return false, err
 	}
 	for position, label := range s.options.MetadataEquals {
-		if from, to := findString(&p.labelNames, 0, p.labelNames.Len(), label.Name); from < to || label.Value == "" {
+		if from, to := findString(&p.labelNames, 0, p.labelNames.Len(), label.Name); from < to || label.Values[0] == "" {
 			continue
 		}
 		column, isFound := block.metadataNames.find(label.Name)
@@ -259,7 +258,7 @@ func (s *Scanner) prefilterMetadata(block *Rows) (bool, error) {
 			return false, nil
 		}
 		reader, err := block.openMetadata()
-		if err == nil && len(label.Value) >= MinIDBytes {
+		if err == nil && label.GetMinValueBytes() >= MinIDBytes {
 			err = s.offerValueSketch(block, firstMetadataFrame, label.Name, reader.GetColumn(column), shred.Column.VisitValues)
 		}
 		if err != nil {

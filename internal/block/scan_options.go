@@ -1,6 +1,8 @@
 package block
 
 import (
+	"slices"
+
 	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
@@ -14,6 +16,26 @@ type LineFilter interface {
 	FilterLines(lines []byte, offsets []uint32, keep []bool)
 	// Requirement is empty, or holds for exactly the lines that pass. It decides shredded lines without decoding them.
 	Requirement() textsearch.Requirement
+}
+
+// RequiredLabel is a label that must have one of Values, which are sorted. There is at least one.
+type RequiredLabel struct {
+	Name   string
+	Values []string
+}
+
+// GetMinValueBytes returns the length of the shortest value.
+func (l RequiredLabel) GetMinValueBytes() int {
+	return len(slices.MinFunc(l.Values, func(a, b string) int { return len(a) - len(b) }))
+}
+
+// getRequirement returns the requirement of a text that contains a value.
+func (l RequiredLabel) getRequirement() textsearch.Requirement {
+	literals := make([]*textsearch.Literal, len(l.Values))
+	for index, value := range l.Values {
+		literals[index] = textsearch.NewLiteral(value)
+	}
+	return textsearch.NewClause(literals...).Requirement()
 }
 
 // ScanOptions selects entries and their fields.
@@ -38,7 +60,7 @@ type ScanOptions struct {
 	SkipTimes bool
 	// MetadataEquals lets a Scanner skip entries in which one of these labels is neither a stream label nor metadata.
 	// It only saves work: the caller must drop the entries that lack a label.
-	MetadataEquals []model.Label
+	MetadataEquals []RequiredLabel
 	// Timestamps, if not nil, lets a Scanner skip the blocks that have none of them. It only saves work too.
 	Timestamps *TimestampSet
 	// ParsedLabel, if not nil, lets Scanner.ScanBlocks skip blocks in the same way.

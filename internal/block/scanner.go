@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	"ringlog/internal/block/frame"
@@ -133,11 +134,13 @@ func (s *Scanner) visitBlock(block *Rows, prefiltered prefilterResult, visit fun
 }
 
 // mayHaveLabels returns false if the head shows that one of labels is neither a stream label nor metadata.
-func (r *Rows) mayHaveLabels(labels []model.Label) bool {
+func (r *Rows) mayHaveLabels(labels []RequiredLabel) bool {
 	for _, label := range labels {
-		isPossible := label.Value == "" || r.MayHaveMetadata(label.Name)
+		isPossible := label.Values[0] == "" || r.MayHaveMetadata(label.Name)
 		for stored := range r.keys.getLabels(label.Name) {
-			isPossible = isPossible || string(stored.value) == label.Value
+			if !isPossible {
+				_, isPossible = slices.BinarySearch(label.Values, string(stored.value))
+			}
 		}
 		if !isPossible {
 			return false

@@ -86,7 +86,7 @@ func TestScannerEqualsNaiveSelection(t *testing.T) {
 		options.SkipLines, options.SkipMetadata = random.IntN(2) == 0, random.IntN(2) == 0
 		options.SkipTimes, options.SkipIdentity = random.IntN(2) == 0, false
 		options.FindLocal = pick(random, nil, findAllLocal, func(string, []Extent) uint32 { return pick(random, 0, random.Uint32(), math.MaxUint32) })
-		options.MetadataEquals = pick(random, nil, []model.Label{label})
+		options.MetadataEquals = pick(random, nil, []RequiredLabel{{label.Name, []string{label.Value}}})
 		lacksLabel := func(entry keyedEntry) bool {
 			return options.MetadataEquals != nil && getMetadataValue(entry.Metadata, label.Name) != label.Value &&
 				string(model.StreamKey(entry.Key).Get(label.Name)) != label.Value
@@ -142,7 +142,7 @@ func TestScanReadsLittleInFewRoundTrips(t *testing.T) {
 			options.LineFilter = substringFilter(test.text)
 		}
 		if test.traceID != "" {
-			options.MetadataEquals = []model.Label{{Name: "trace_id", Value: test.traceID}}
+			options.MetadataEquals = []RequiredLabel{{"trace_id", []string{test.traceID}}}
 		}
 		stats, err := object.scanBlocks(blocks, options, func(*Rows) error { return nil })
 		require.NoError(t, err)

@@ -1,6 +1,10 @@
 package block
 
-import "ringlog/internal/block/shred"
+import (
+	"slices"
+
+	"ringlog/internal/block/shred"
+)
 
 // MinIDBytes is the length from which the value of a label is probably an ID.
 const MinIDBytes = 10
@@ -35,19 +39,19 @@ func (s *Scanner) mayPassSketches(ref Ref) bool {
 	if s.options.Sketches == nil {
 		return true
 	}
-	lacksValue := func(firstFrame frameKind, label, value string) bool {
-		if len(value) < MinIDBytes || !ref.Info.hasFrame(firstFrame) {
+	lacksValue := func(firstFrame frameKind, label string, values []string) bool {
+		if len(values[0]) < MinIDBytes || !ref.Info.hasFrame(firstFrame) {
 			return false
 		}
 		sketch := s.options.Sketches.GetSketch(ref.getSketchKey(firstFrame, label))
-		return sketch != nil && !sketch.MayHaveValue(value)
+		return sketch != nil && !slices.ContainsFunc(values, sketch.MayHaveValue)
 	}
 	for _, label := range s.options.MetadataEquals {
-		if lacksValue(firstMetadataFrame, label.Name, label.Value) {
+		if lacksValue(firstMetadataFrame, label.Name, label.Values) {
 			return false
 		}
 	}
-	if test := s.options.ParsedLabel; test != nil && lacksValue(firstLineFrame, test.Source, test.Value) {
+	if test := s.options.ParsedLabel; test != nil && lacksValue(firstLineFrame, test.Source, test.Values) {
 		return false
 	}
 	if !s.prefilter.appliesToLines(ref.Info) {

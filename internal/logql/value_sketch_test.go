@@ -72,9 +72,14 @@ func TestValueSketchesSkipBlocksAndHideNoMatch(t *testing.T) {
 		matchCount := 0
 		for _, stages := range []string{`json | id`, `json id="other" | id`, `logfmt | id`, `logfmt | other`, `trace_id`} {
 			skipCount := 0
-			for _, id := range ids {
+			for index, id := range ids {
 				text := fmt.Sprintf(`{app="web"} | %s=%q`, stages, id)
 				expected, _ := search(text, nil)
+				if index%2 == 1 {
+					// The anchors hide the list from the reference.
+					text = fmt.Sprintf(`{app="web"} | %s=~"%s|%s"`, stages, id, ids[index-1])
+					expected, _ = search(fmt.Sprintf(`{app="web"} | %s=~"^(%s|%s)$"`, stages, id, ids[index-1]), nil)
+				}
 				actual, isBlockOpened := search(text, sketches)
 				if matchCount += len(expected); !slices.Equal(actual, expected) {
 					t.Errorf("seed %d: %s matched the rows %v, expected %v", seed, text, actual, expected)

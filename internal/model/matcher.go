@@ -70,7 +70,7 @@ func NewListMatcher(name string, isNegated bool, values []string) Matcher {
 // IsNegated reports whether m has the operator != or !~.
 func (m Matcher) IsNegated() bool { return m.Type == MatchNotEqual || m.Type == MatchNotRegexp }
 
-// GetLiterals returns all values that m accepts or, if it is negated, rejects. It returns nil if m is not such a list.
+// GetLiterals returns all values that m accepts or, if it is negated, rejects, in order. It returns nil if m is not such a list.
 func (m Matcher) GetLiterals() []string {
 	if m.Type == MatchEqual || m.Type == MatchNotEqual {
 		return []string{m.Value}
@@ -80,14 +80,6 @@ func (m Matcher) GetLiterals() []string {
 
 // MatchesEverything returns true only if every value satisfies m.
 func (m Matcher) MatchesEverything() bool { return m.Type == MatchRegexp && m.Value == anyValuePattern }
-
-// Simplify returns m as an equality if it is a regular expression for one value. Only equalities narrow the keys and blocks to read.
-func (m Matcher) Simplify() Matcher {
-	if m.Type == MatchRegexp && len(m.literals) == 1 {
-		return Matcher{Type: MatchEqual, Name: m.Name, Value: m.literals[0]}
-	}
-	return m
-}
 
 // Matches reports whether the label value satisfies m.
 func (m Matcher) Matches(value []byte) bool { return m.MatchesWithCheckpoints(value, nil) }
@@ -125,11 +117,15 @@ func (s Selector) MatchesWithCheckpoints(key StreamKey, counter *checkpoint.Coun
 	return true
 }
 
-// Simplify returns an equivalent selector with the result of Matcher.Simplify for each matcher that can reject a value.
+// Simplify returns an equivalent selector without the matchers that every value satisfies, and with an equality for each regular
+// expression of one value. Only equalities narrow the keys to read.
 func (s Selector) Simplify() (simplified Selector) {
 	for _, matcher := range s {
+		if matcher.Type == MatchRegexp && len(matcher.literals) == 1 {
+			matcher = Matcher{Type: MatchEqual, Name: matcher.Name, Value: matcher.literals[0]}
+		}
 		if !matcher.MatchesEverything() {
-			simplified = append(simplified, matcher.Simplify())
+			simplified = append(simplified, matcher)
 		}
 	}
 	return simplified

@@ -64,14 +64,15 @@ func TestIDSketchesSaveRequestsAndHideNoMatch(t *testing.T) {
 	}
 	checkIDs := func() {
 		for _, id := range ids {
-			for _, stages := range []string{`|= "$ID"`, `|~ "(?i)$ID"`, `| id="$ID"`, `| json | id="$ID"`, `| stream_id="$ID" |= "1"`, `|= "$ID" or "$OTHER"`} {
+			for _, stages := range []string{`|= "$ID"`, `|~ "(?i)$ID"`, `| id="$ID"`, `| json | id="$ID"`, `| stream_id="$ID" |= "1"`, `|= "$ID" or "$OTHER"`,
+				`| id="$OTHER" or id="$ID"`, `| json | id="$ID" or id="$OTHER"`, `| stream_id="$OTHER" or stream_id="$ID"`} {
 				stages = strings.NewReplacer("$ID", id, "$OTHER", choose(w.random, choose(w.random, ids...), `\"padding\":\"12`)).Replace(stages)
 				w.checkSearch(t, `{env="prod"} `+stages, testRange)
 			}
 		}
 	}
 	checkIDs()
-	for _, stages := range []string{`|= "%s"`, `| id="%s"`} {
+	for _, stages := range []string{`|= "%s"`, `| id="%s"`, `| id=~"%[1]s|f%[1]s"`} {
 		clearCaches()
 		text := `{env="prod"} ` + fmt.Sprintf(stages, "0123456789abcdef0123456789abcdef")
 		if statistics := w.checkSearch(t, text, testRange); statistics.BucketRequests != objectCount || statistics.BucketBytes > objectCount*4<<10 {

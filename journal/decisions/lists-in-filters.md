@@ -17,8 +17,8 @@ All figures are CPU milliseconds of three nodes on two cores, the middle one of 
 | 64 names with a common prefix; 1,900 | 663; 13,500 | 173; 229 | One pass over the rebuilt lines |
 | 16 numbers; 64; 1,900 | 247; 873; timeout | 390; 597; 1,474 | The same. 16 are **slower**: four searches, and then the pass |
 | `\| id=~"ID"`, metadata; `json` | 39; 47 | 4; 6 | It becomes an equality |
-| `\| id=~"…"` with 1,900 | Timeout | 108 | The sorted list of selectors |
-| `id="a" or id="b"`, 1,200; 250 stages `id!="a"` | 11,800; 4,500 | 102; 93 | Adjacent terms become a list |
+| `\| id=~"…"` with 2; 1,900 | 49; timeout | 4; 66 | A sorted list (54; 108), and a prefilter for all of its values |
+| `id="a" or id="b"`, 1,200; 250 stages `id!="a"` | 11,800; 4,500 | 39; 93 | Adjacent terms become a list |
 | 1,900 numeric equalities; `ip()` in the line; in a label | Timeouts | 64; 388; 193 | A map; sorted ranges |
 | `{app=~"shop", pod=~".*"} \|~ ".*"` | 82 | 10 | It becomes `{app="shop"}` |
 | `label_replace` inside `sum` | 9,400 | 40 | Pooling, below |
@@ -57,5 +57,4 @@ It rejected a value with a line break, so it could not be omitted, and "All" in 
 
 ## Not done
 
-- Two IDs in a label filter read the whole column: 35 to 54 ms, against 4 to 9 for one. Sketches of labels test one value.
 - Patterns joined by `or` are tried one by one on the lines that have one of their literals.

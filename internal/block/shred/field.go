@@ -101,10 +101,11 @@ func (c Column) ReadNumbers(dst []float64, field int, rows []uint32) (numbers []
 }
 
 // ExcludesValues returns true only if every value of field has at least minLength bytes, and contains none of the
-// non-empty literals of clause. It maps no value to its row, so it costs less than Filter.
+// non-empty literals of clause. It maps no value to its row, so it costs less than Filter. For a long list
+// it returns false, since reading the values costs less.
 func (c Column) ExcludesValues(field, minLength int, clause *textsearch.Clause) (bool, error) {
 	r, source := c.reader, c.getField(field)
-	isExcluded := r.err == nil && getMinLength(source) >= minLength &&
+	isExcluded := r.err == nil && getMinLength(source) >= minLength && len(clause.GetLiterals()) <= minSketchedLiterals &&
 		!slices.ContainsFunc(clause.GetLiterals(), func(literal *textsearch.Literal) bool { return r.search.markPaths(source, literal) })
 	return isExcluded, r.err
 }

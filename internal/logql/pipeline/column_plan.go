@@ -101,7 +101,7 @@ func (c *columnPlan) addLabels(inputs demand) bool {
 }
 
 // listEqualities returns the labels that every result has, by whether their filter precedes all parsers.
-func (c *columnPlan) listEqualities() (stored, parsed []model.Label) {
+func (c *columnPlan) listEqualities() (stored, parsed []block.RequiredLabel) {
 	followsParser := false
 	for _, planned := range c.leading {
 		followsParser = followsParser || planned.isParser
@@ -156,7 +156,7 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	options.MetadataColumns = columns.MetadataNames
 	options.SkipLines = !plan.needsLines()
 	// The search for an ID rejects most blocks before their fields are read.
-	searchesID := len(parsed) > 0 && len(findLongestValue(parsed).Value) >= minSearchedValueBytes
+	searchesID := len(parsed) > 0 && findLongestValue(parsed).GetMinValueBytes() >= minSearchedValueBytes
 	options.NeedsFields = !searchesID && slices.ContainsFunc(plan.leading, func(planned plannedStage) bool { return planned.testShape != nil })
 	// An entry whose labels exceed their limit may be kept without the ID.
 	if searchesID && !checksLimit {

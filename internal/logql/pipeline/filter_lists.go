@@ -100,9 +100,10 @@ func compileList(elements []syntax.LabelFilter) (compiledStage, error) {
 		for _, element := range elements {
 			values = append(values, element.(*syntax.StringFilter).Matcher.GetLiterals()...)
 		}
-		predicate = compileStringFilter(model.NewListMatcher(key.name, key.isNegated, values))
+		matcher := model.NewListMatcher(key.name, key.isNegated, values)
+		predicate, compiled.equalities = compileStringFilter(matcher), listEqualities(matcher)
 	}
-	compiled.newInstance, compiled.equalities, compiled.testNumber = newSharedFactory(predicate), nil, nil
+	compiled.newInstance, compiled.testNumber = newSharedFactory(predicate), nil
 	return compiled, err
 }
 

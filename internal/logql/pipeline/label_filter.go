@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"ringlog/internal/block"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
 )
@@ -60,8 +61,11 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 		}
 	}
 	compiled := compiledStage{
-		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true, equalities: listEqualities(node),
+		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true,
 		testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
+	}
+	if filter, isString := node.(*syntax.StringFilter); isString {
+		compiled.equalities = listEqualities(filter.Matcher)
 	}
 	filter, isNumeric := node.(*syntax.NumericFilter)
 	if isNumeric && filter.Type == syntax.TypeNumber && !math.IsNaN(filter.Value) && !hasLongLiteral(filter) {
@@ -184,7 +188,7 @@ func compileJunction(node *syntax.Junction) (compiledStage, error) {
 		}
 		compiled.terms = append(compiled.terms, term)
 		predicates = append(predicates, term.newInstance(projection{}))
-		if !node.IsOr {
+		if !node.IsOr || count == len(node.Terms) {
 			compiled.equalities = append(compiled.equalities, term.equalities...)
 		}
 	}
@@ -204,14 +208,13 @@ func compileJunction(node *syntax.Junction) (compiledStage, error) {
 	return compiled, nil
 }
 
-// listEqualities returns the labels that every entry has if it passes filter, except for the level and the error labels,
-// which are stored neither in the line nor as metadata.
-func listEqualities(filter syntax.LabelFilter) (labels []model.Label) {
-	if equality, ok := filter.(*syntax.StringFilter); ok {
-		matcher := equality.Matcher.Simplify()
-		if matcher.Type == model.MatchEqual && matcher.Value != "" && matcher.Name != model.DetectedLevelLabel && !model.IsErrorLabel(matcher.Name) {
-			labels = append(labels, model.Label{Name: matcher.Name, Value: matcher.Value})
-		}
+// listEqualities returns the label that every entry has if it passes matcher, except for the level and the error labels,
+// which are stored neither in the line nor as metadata. A search for several values pays only if they are IDs.
+func listEqualities(matcher model.Matcher) []block.RequiredLabel {
+	label := block.RequiredLabel{Name: matcher.Name, Values: matcher.GetLiterals()}
+	if matcher.IsNegated() || len(label.Values) == 0 || label.Values[0] == "" || label.Name == model.DetectedLevelLabel ||
+		model.IsErrorLabel(label.Name) || len(label.Values) > 1 && label.GetMinValueBytes() < block.MinIDBytes {
+		return nil
 	}
-	return labels
+	return []block.RequiredLabel{label}
 }

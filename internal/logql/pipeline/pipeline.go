@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlog/internal/block"
 	"ringlog/internal/logql/linetemplate"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
@@ -35,7 +36,7 @@ type compiledStage struct {
 	// testNumber may be nil.
 	testNumber *numberTest
 	// equalities lists labels that every entry has if it passes the stage.
-	equalities []model.Label
+	equalities []block.RequiredLabel
 	// isParser is also true for unpack, which replaces the line.
 	isParser bool
 	// parser is nil unless isParser is true.

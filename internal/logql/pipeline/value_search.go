@@ -9,24 +9,26 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/block/shred"
 	"ringlog/internal/logql/syntax"
-	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
 
 // Searching a shredded field for an ID is cheaper than reading it, and searching for a short word or number is not.
 const minSearchedValueBytes = block.MinIDBytes
 
-func findLongestValue(labels []model.Label) model.Label {
-	return slices.MaxFunc(labels, func(a, b model.Label) int { return cmp.Compare(len(a.Value), len(b.Value)) })
+func findLongestValue(labels []block.RequiredLabel) block.RequiredLabel {
+	return slices.MaxFunc(labels, func(a, b block.RequiredLabel) int { return cmp.Compare(a.GetMinValueBytes(), b.GetMinValueBytes()) })
 }
 
-// listSourceLiterals returns literals of which each text that a parser decodes to value contains one.
-func listSourceLiterals(value string) *textsearch.Clause {
+// listSourceLiterals returns literals of which each text that a parser decodes to one of values contains one.
+func listSourceLiterals(values []string) *textsearch.Clause {
 	escapes := []string{`\u`, `\U`, `\x`}
-	if strings.ContainsAny(value, "\"'\\/#") || strings.ContainsFunc(value, unicode.IsControl) {
-		escapes = []string{`\`}
+	var literals []*textsearch.Literal
+	for _, value := range values {
+		if strings.ContainsAny(value, "\"'\\/#") || strings.ContainsFunc(value, unicode.IsControl) {
+			escapes = []string{`\`}
+		}
+		literals = append(literals, textsearch.NewLiteral(value))
 	}
-	literals := []*textsearch.Literal{textsearch.NewLiteral(value)}
 	for _, escape := range escapes {
 		literals = append(literals, textsearch.NewLiteral(escape))
 	}
@@ -35,7 +37,7 @@ func listSourceLiterals(value string) *textsearch.Clause {
 
 // newParsedLabelTest returns block.ScanOptions.ParsedLabel for one of the parsed equalities of c, or nil if a parser cannot run
 // on shapes.
-func (c *columnPlan) newParsedLabelTest(expected model.Label) *block.ParsedLabelTest {
+func (c *columnPlan) newParsedLabelTest(expected block.RequiredLabel) *block.ParsedLabelTest {
 	var needed demand
 	needed.addName(expected.Name)
 	var parsers []*shapeParser
@@ -49,9 +51,9 @@ func (c *columnPlan) newParsedLabelTest(expected model.Label) *block.ParsedLabel
 			source += " " + syntax.Format(planned.parser)
 		}
 	}
-	literals := listSourceLiterals(expected.Value)
+	literals := listSourceLiterals(expected.Values)
 	return &block.ParsedLabelTest{
-		Label: expected, Source: source,
+		RequiredLabel: expected, Source: source,
 		ListValues: func(lines shred.Column, visit func([]byte)) (isComplete bool, err error) {
 			for _, parser := range parsers {
 				if isComplete, err = parser.listValues(lines, visit); !isComplete {
@@ -62,7 +64,7 @@ func (c *columnPlan) newParsedLabelTest(expected model.Label) *block.ParsedLabel
 		},
 		Excludes: func(lines shred.Column) (isExcluded bool, err error) {
 			for _, parser := range parsers {
-				if isExcluded, err = parser.excludesValue(lines, expected.Value, literals); !isExcluded {
+				if isExcluded, err = parser.excludesValue(lines, expected.Values, literals); !isExcluded {
 					break
 				}
 			}
@@ -71,8 +73,8 @@ func (c *columnPlan) newParsedLabelTest(expected model.Label) *block.ParsedLabel
 	}
 }
 
-// excludesValue returns true only if p gives its one label value for none of lines. literals is listSourceLiterals of value.
-func (p *shapeParser) excludesValue(lines shred.Column, value string, literals *textsearch.Clause) (isExcluded bool, err error) {
+// excludesValue returns true only if p gives its one label one of values for none of lines. literals is listSourceLiterals of values.
+func (p *shapeParser) excludesValue(lines shred.Column, values []string, literals *textsearch.Clause) (isExcluded bool, err error) {
 	shapes, err := lines.ReadShapes()
 	if err != nil {
 		return false, err
@@ -82,7 +84,7 @@ func (p *shapeParser) excludesValue(lines shred.Column, value string, literals *
 	for _, shape := range shapes.Shapes {
 		parsed := p.parseShape(shape)
 		switch found := &parsed.bindings[0]; {
-		case found.kind == bindingUnknown || found.kind == bindingConstant && string(found.constant) == value:
+		case found.kind == bindingUnknown || found.kind == bindingConstant && slices.Contains(values, string(found.constant)):
 			return false, nil
 		case found.kind == bindingField:
 			piece := &shapes.Pieces[parsed.pieceIndexes[found.position]]
@@ -109,10 +111,10 @@ func excludesSource(lines shred.Column, piece *shred.Piece, literals *textsearch
 
 // newValueSearchStep returns a step that precedes all parsers, and rejects rows that cannot get the label expected: a parser
 // extracts only a value that the line contains, literally or with escapes.
-func (p *predicate) newValueSearchStep(expected model.Label) func() error {
-	search := textsearch.NewBlockFilter(textsearch.Requirement{listSourceLiterals(expected.Value)})
+func (p *predicate) newValueSearchStep(expected block.RequiredLabel) func() error {
+	search := textsearch.NewBlockFilter(textsearch.Requirement{listSourceLiterals(expected.Values)})
 	column := p.findColumns(demand{names: map[string]bool{expected.Name: true}})[0]
-	if len(expected.Value) >= minSearchedValueBytes {
+	if expected.GetMinValueBytes() >= minSearchedValueBytes {
 		column.required = search.Requirement()[0]
 	}
 	readsFields := !slices.ContainsFunc(p.plan.leading, func(planned plannedStage) bool { return planned.onlyExtracts && planned.testShape == nil })
