@@ -80,9 +80,9 @@ type Monitor struct {
 	// Only Run uses the remaining fields.
 	load      Load
 	roundTrip time.Duration
-	// slowdown is the mean inverse of the measured speeds. It last counted toward becoming an outlier at slowdownTime.
-	slowdown     float64
-	slowdownTime time.Time
+	// slowdown is the mean inverse of the measured speeds. delayTime is the last time at which the node was delayed as no outlier.
+	slowdown  float64
+	delayTime time.Time
 	// disagreementCount is the number of consecutive checks that have contradicted load.IsOutlier.
 	disagreementCount int
 	// load.IsOutlier last changed at changeTime, and does not change before holdEnd.
@@ -233,6 +233,10 @@ func (m *Monitor) probePeers(outliers []model.Peer) {
 
 // findSlowness returns nil unless the machine is slow at this moment.
 func (m *Monitor) findSlowness(median Load) error {
+	// A lack of CPU time lengthens the round trips too. It is checked first, since it outlasts them.
+	if err := m.checkSpeed(median); err != nil {
+		return err
+	}
 	if isFarAbove(m.load.IODelay, median.IODelay) {
 		operation := "a sync of its disk"
 		if m.load.IODelay == m.roundTrip {
@@ -240,7 +244,7 @@ func (m *Monitor) findSlowness(median Load) error {
 		}
 		return fmt.Errorf("%s takes %s", operation, m.load.IODelay.Round(time.Millisecond))
 	}
-	return m.checkSpeed(median)
+	return nil
 }
 
 // mayBeOutlier reports whether enough nodes would remain. Of nodes that became outliers together, those with the least IDs stay so.

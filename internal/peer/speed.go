@@ -36,11 +36,11 @@ func (m *Monitor) checkSpeed(median Load) error {
 	}
 	m.slowdown = addToAverage(m.slowdown, 1/max(speed, minSpeed), checkInterval, smoothingTime)
 	isSlow := isDelayed && m.slowdown > 1/minDelayedSpeed
-	if isSlow && speed >= minSpeed && !m.load.IsOutlier {
-		m.slowdownTime = time.Now()
+	if isDelayed && speed >= minSpeed && !m.load.IsOutlier {
+		m.delayTime = time.Now()
 	}
 	// The delays of an outlier end when its work has left. Its peers may be as slow, so it takes work again after maxOutlierTime.
-	isStillSlow := m.load.IsOutlier && time.Since(m.slowdownTime) < maxOutlierTime && m.slowdown > 1/minRecoveredSpeed
+	isStillSlow := m.load.IsOutlier && time.Since(m.delayTime) < maxOutlierTime && m.slowdown > 1/minRecoveredSpeed
 	if speed < minSpeed || isSlow || isStillSlow {
 		return fmt.Errorf("a task gets only %.0f%% of the time of a core", 100*min(speed, 1/m.slowdown))
 	}

@@ -24,3 +24,13 @@ func TestEquallySlowMachinesWithEqualQueuesAreNoOutliers(t *testing.T) {
 		c.requireOutliersAfter(time.Minute)
 	})
 }
+
+// Under load, the round trips of a machine with withheld CPU time exceed their limit before the mean speed falls below its own.
+func TestSlowMachineStaysAnOutlierWhenItsRoundTripsRecover(t *testing.T) {
+	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
+		c.setMachines(machine{speed: 0.65, delay: 150 * time.Millisecond}, 0)
+		c.requireOutliersAfter(5*time.Second, 0)
+		c.setMachines(machine{speed: 0.65}, 0)
+		c.requireOutliersAfter(time.Minute, 0)
+	})
+}
