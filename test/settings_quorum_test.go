@@ -18,17 +18,30 @@ import (
 func TestChangesHoldOnANodeThatMissedThemAndLacksTheBucket(t *testing.T) {
 	clustertest.RequireObjstore(t)
 	t.Parallel()
+	t.Run("replica", func(t *testing.T) { checkChangesOnOutdatedNode(t, 2) })
+	t.Run("no replica", func(t *testing.T) { checkChangesOnOutdatedNode(t, 3) })
+}
+
+// checkChangesOnOutdatedNode pauses the last node of a cluster during changes. The first three nodes are the replicas of each partition.
+func checkChangesOnOutdatedNode(t *testing.T, outdatedIndex int) {
+	t.Parallel()
 	const fileToken = "0123456789abcdef"
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--operator-token-file", writeTemporaryFile(t, "token", fileToken)}})
+	cluster := startCluster(t, localcluster.Config{
+		NodeCount: outdatedIndex + 1, ServeArguments: []string{"--operator-token-file", writeTemporaryFile(t, "token", fileToken)},
+	})
+	outdated, peers, isReplica := cluster.Nodes[outdatedIndex], cluster.Nodes[:outdatedIndex], outdatedIndex < 3
+	if !isReplica {
+		cluster.runAdmin(t, "remove-node", "node-3", "--wait", "--token", fileToken).requireExit(0)
+	}
 	operator := cluster.getClient(t, 0, "").withHeader("Authorization", "Bearer "+fileToken)
 	keptToken, revokedToken := operator.createToken("acme", "read", "write"), operator.createToken("acme", "read", "write")
 	operatorToken := operator.createToken("", "operator")
-	anonymous := cluster.getClient(t, 2, "acme")
+	anonymous := cluster.getClient(t, outdatedIndex, "acme")
 	kept, revoked := anonymous.withToken(keptToken), anonymous.withToken(revokedToken)
 	anonymous.withToken(operatorToken).send(http.MethodGet, "/metrics", nil).requireStatus(http.StatusOK)
 	keptTail, revokedTail := kept.openTail(`{app="new"}`), revoked.openTail(`{app="new"}`)
 
-	requireNoError(t, cluster.Nodes[2].Signal(syscall.SIGSTOP))
+	requireNoError(t, outdated.Signal(syscall.SIGSTOP))
 	for _, change := range []string{
 		"token revoke " + revokedToken.ID, "token revoke " + operatorToken.ID, "tenant set acme retention=365d", "auth set token --confirm",
 	} {
@@ -37,11 +50,11 @@ func TestChangesHoldOnANodeThatMissedThemAndLacksTheBucket(t *testing.T) {
 	cluster.getClient(t, 0, "").withToken(keptToken).push(newStream(labels{"app": "new"}, time.Now(), "after the revocation"))
 
 	// An isolated node cannot know of the changes.
-	for _, process := range []*localcluster.Process{cluster.Objstore, cluster.Nodes[0], cluster.Nodes[1]} {
+	for _, process := range append([]*localcluster.Process{cluster.Objstore}, peers...) {
 		requireNoError(t, process.Signal(syscall.SIGSTOP))
 		defer func() { requireNoError(t, process.Signal(syscall.SIGCONT)) }()
 	}
-	requireNoError(t, cluster.Nodes[2].Signal(syscall.SIGCONT))
+	requireNoError(t, outdated.Signal(syscall.SIGCONT))
 	refusedRequests := []func() response{
 		func() response {
 			return revoked.sendJSONPush(encodeJSONPush(newStream(labels{"app": "new"}, time.Now(), "refused")))
@@ -55,7 +68,18 @@ func TestChangesHoldOnANodeThatMissedThemAndLacksTheBucket(t *testing.T) {
 	})
 	anonymous.withHeader("Authorization", "Bearer "+fileToken).send(http.MethodGet, "/metrics", nil).requireStatus(http.StatusOK)
 
-	requireNoError(t, cluster.Nodes[1].Signal(syscall.SIGCONT))
+	for _, peer := range peers[1:] {
+		requireNoError(t, peer.Signal(syscall.SIGCONT))
+	}
+	// After an absence of 3 s, a replica's peers require each other, and it forms no quorum with one of them. The first change has
+	// waited for its lease, which takes most of that time.
+	if isReplica {
+		if first := refusedRequests[0](); first.statusCode == http.StatusServiceUnavailable {
+			requireNoError(t, peers[0].Signal(syscall.SIGCONT))
+		} else {
+			first.requireStatus(http.StatusUnauthorized)
+		}
+	}
 	for _, send := range refusedRequests {
 		send().requireStatus(http.StatusUnauthorized)
 	}
