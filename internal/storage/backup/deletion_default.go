@@ -33,10 +33,14 @@ func findLaterDeletions(ctx context.Context, restored inventoryReader, target *b
 	if newest, err := readInventory(ctx, restored.Bucket, Newest); err == nil && newest.Source != nil {
 		location = newest.Source
 	}
-	later, originalError := readOriginalDeletions(ctx, location, restored, target)
+	later, originalError := readOriginalDeletions(ctx, location, restored, target, isTrusted)
 	if originalError == nil {
 		reporter.Printf("The restore applies the later deletions of the original cluster, at %s.", location)
 		return later, nil
+	}
+	// The fallback would drop the deletions and revocations of all tenants, although they are available.
+	if _, isUntrusted := errors.AsType[untrustedSourceError](originalError); isUntrusted {
+		return nil, fmt.Errorf("read the later deletions of the original cluster, at %s: %w", location, originalError)
 	}
 	number := restored.inventory.Number
 	for _, candidate := range numbers[:max(slices.Index(numbers, number), 0)] {
@@ -53,7 +57,8 @@ func findLaterDeletions(ctx context.Context, restored inventoryReader, target *b
 	return later, ctx.Err()
 }
 
-func readOriginalDeletions(ctx context.Context, location *bucket.Location, restored inventoryReader, target *bucket.Client,
+func readOriginalDeletions(
+	ctx context.Context, location *bucket.Location, restored inventoryReader, target *bucket.Client, isTrusted bool,
 ) (*laterDeletions, error) {
 	if location == nil {
 		return nil, errors.New("the backup does not name its bucket")
@@ -70,7 +75,7 @@ func readOriginalDeletions(ctx context.Context, location *bucket.Location, resto
 	} else if cluster.ID != restored.inventory.ClusterID {
 		return nil, fmt.Errorf("%s no longer belongs to cluster %s", location, restored.inventory.ClusterID)
 	}
-	return readLaterDeletions(ctx, original, Newest, restored, false)
+	return readLaterDeletions(ctx, original, Newest, restored, isTrusted)
 }
 
 // recordDestination makes the cluster in source keep the queries of the delete requests that a restore from target

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
 	"ringlog/internal/model"
 	"ringlog/internal/require"
 	"ringlog/internal/ring"
@@ -15,12 +17,17 @@ import (
 
 const secretQuery = `{app="a"} |= "hunter2"`
 
+func (c servedCluster) addRequest(tenantID, query string) (requestID string) {
+	store := require.Value(tenant.NewStore(tenant.Config{Bucket: c}))
+	deletion := model.Deletion{Query: query, TimeRange: model.TimeRange{Max: 1}}
+	return require.Value(store.AddDeleteRequest(c.t.Context(), tenantID, deletion, time.Now()))
+}
+
 // deleteSecret adds a request of tenant acme, and processes it.
 func (c servedCluster) deleteSecret() {
 	ctx := c.t.Context()
+	c.addRequest("acme", secretQuery)
 	store, err := tenant.NewStore(tenant.Config{Bucket: c})
-	require.NoError(c.t, err)
-	_, err = store.AddDeleteRequest(ctx, "acme", model.Deletion{Query: secretQuery, TimeRange: model.TimeRange{Max: 1}}, time.Now())
 	require.NoError(c.t, err)
 	started, err := store.StartErasure(ctx, time.Now().Add(48*time.Hour))
 	require.NoError(c.t, err)
@@ -76,6 +83,36 @@ func TestRestoreAppliesTheLatestAvailableDeletionsByDefault(t *testing.T) {
 		require.NoError(t, cluster.Delete(t.Context(), key))
 	}
 	require.Equal(t, 1, countRequests(RestoreOptions{}))
+}
+
+func TestRestoreDoesNotDropTheDeletionsOfAnOriginalThatAnswers(t *testing.T) {
+	t.Parallel()
+	for expectedError, changeOriginal := range map[string]func(cluster servedCluster, requestID string){
+		"has moved to": func(cluster servedCluster, _ string) {
+			binding := require.Value(identity.ReadStatus(t.Context(), cluster)).Binding
+			require.NoError(t, identity.MarkMoved(t.Context(), cluster, binding, bucket.Location{Path: "moved"}))
+		},
+		// The later cancellations of one tenant evict the record of the first.
+		"no record of its cancellation": func(cluster servedCluster, requestID string) {
+			for index := range 130 {
+				registry := tenant.NewRegistry(cluster)
+				require.NoError(t, registry.CancelDeleteRequest(t.Context(), "other", requestID, time.Now(), false))
+				requestID = cluster.addRequest("other", fmt.Sprintf(`{app="a%d"}`, index))
+			}
+		},
+	} {
+		cluster, backups := startCurrentCluster(t), startBucket(t)
+		cluster.addRequest("acme", `{app="before"}`)
+		requestID := cluster.addRequest("other", `{app="a"}`)
+		require.NoError(t, cluster.createBackup(backups.Client))
+		cluster.addRequest("acme", secretQuery)
+		changeOriginal(cluster, requestID)
+
+		target := startBucketWithCredentials(t, cluster.credentialsFile).Client
+		requireErrorContains(t, backups.restoreBackup(target, RestoreOptions{}), expectedError)
+		require.NoError(t, backups.restoreBackup(target, RestoreOptions{IsDeletionSourceTrusted: true}))
+		require.Equal(t, 2, len(readLifecycle(t, target).DeleteRequests))
+	}
 }
 
 func TestQueryOfAProcessedRequestStaysOnlyWhileABackupNeedsIt(t *testing.T) {

@@ -25,6 +25,13 @@ type laterDeletions struct {
 	uncertainTenants []string
 }
 
+// untrustedSourceError refuses a source that has later deletions, but may lack some. isTrusted overrides it.
+type untrustedSourceError struct{ error }
+
+func newUntrustedSourceError(format string, arguments ...any) error {
+	return untrustedSourceError{fmt.Errorf(format, arguments...)}
+}
+
 // readLaterDeletions reads the deletions of backup number in source or, without one, those of the cluster whose bucket that is.
 // It refuses a source that does not continue restored. With isTrusted, that needs no proof.
 func readLaterDeletions(ctx context.Context, source bucket.Bucket, number uint64, restored inventoryReader, isTrusted bool,
@@ -34,8 +41,9 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, number uint64
 		return nil, err
 	}
 	if cluster.MoveTarget != "" && !isTrusted {
-		return nil, fmt.Errorf("cluster %s has moved to %q, so this bucket lacks its later deletions; name that bucket or its backups, "+
-			"or pass --force if neither remains", cluster.ID, cluster.MoveTarget)
+		return nil, newUntrustedSourceError(
+			"cluster %s has moved to %q, so this bucket lacks its later deletions; name that bucket or its backups "+
+				"in --deletions-from, or pass --force if neither remains", cluster.ID, cluster.MoveTarget)
 	}
 	sourceTime, isDescendant := time.Now(), isTrusted
 	if inventory, err := readInventory(ctx, source, number); err == nil {
@@ -70,14 +78,16 @@ func readLaterDeletions(ctx context.Context, source bucket.Bucket, number uint64
 	}
 	if unexplained := deletions.settings.ListUnexplainedRequests(); len(unexplained) > 0 && !isTrusted {
 		id := slices.Min(slices.Collect(maps.Keys(unexplained)))
-		return nil, fmt.Errorf("it lacks delete request %s of tenant %q, and has no record of its cancellation, as after a repair of the settings, "+
-			"the restore of an earlier backup, or a cancellation by an earlier release; name another source, or pass --force to omit each such "+
-			"request and suspend its tenant", unexplained[id][0], id)
+		return nil, newUntrustedSourceError(
+			"it lacks delete request %s of tenant %q, and has no record of its cancellation, as after a repair of "+
+				"the settings, the restore of an earlier backup, or a cancellation by an earlier release; name another "+
+				"source, or pass --force to omit each such request and suspend its tenant", unexplained[id][0], id)
 	}
 	if canceled := deletions.settings.ListPossiblyCanceledRequests(); len(canceled) > 0 && !isTrusted {
 		id := slices.Min(slices.Collect(maps.Keys(canceled)))
-		return nil, fmt.Errorf("its delete request %s of tenant %q is older than the backup, which lacks it, so it may have been canceled; "+
-			"name another source, or pass --force to omit each such request and suspend its tenant", canceled[id][0], id)
+		return nil, newUntrustedSourceError(
+			"its delete request %s of tenant %q is older than the backup, which lacks it, so it may have been canceled; "+
+				"name another source, or pass --force to omit each such request and suspend its tenant", canceled[id][0], id)
 	}
 	for _, entry := range restored.inventory.Objects {
 		id, isTenantKey := catalog.ParseKeyTenant(entry.Key)
