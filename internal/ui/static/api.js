@@ -72,7 +72,11 @@ export class ApiClient {
       throw new Error("A token is required. Enter it in the Token field, or use Sign in if this page has it.");
     }
     const { ok, status } = response;
-    if (!ok) throw Object.assign(new Error(`${body.trim()} (HTTP ${status})`), { status });
+    if (!ok) {
+      // Only format_query reports its error as JSON.
+      const cause = body.includes('"status":"invalid-query"') && body.startsWith("{") ? JSON.parse(body).error : body;
+      throw Object.assign(new Error(`${cause.trim()} (HTTP ${status})`), { status });
+    }
     return { headers: response.headers, body: JSON.parse(body) };
   }
 

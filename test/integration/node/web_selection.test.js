@@ -108,7 +108,7 @@ test("a query with a mistake shows its parse error, and stays in the box", async
     await waitForTexts(page, rowSelector, ["line"]);
     await enterQuery(page, typo);
     await page.getByText(/parse error at line 1, col \d+/).waitFor();
-    assert.equal(await page.getByText("No results").count(), 0, typo);
+    assert.equal(await page.getByText(/No results|"error":/).count(), 0, typo);
   }
   await enterQuery(page, "absent");
   await page.getByText("No results").waitFor();
