@@ -95,7 +95,7 @@ func (s *server) reserveQueryMemory(writer http.ResponseWriter, request *http.Re
 	if parameters.err != nil {
 		return parameters.err
 	}
-	size += baseQueryBytes + formMemory.GetBytes()
+	size += baseQueryBytes + max(formMemory.GetBytes(), int64(len(request.URL.RawQuery)))
 	waitContext, cancel := context.WithTimeoutCause(ctx, s.QueryTimeout, errQueryQueueTimeout)
 	defer cancel()
 	reservation, err := s.Memory.Reserve(waitContext, memory.Request{Class: memory.Query, Tenant: tenantID, Bytes: size, Priority: size})

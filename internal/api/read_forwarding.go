@@ -52,9 +52,14 @@ func (s *server) newForwardingHandler(route string) tenantHandler {
 		for _, name := range forwardedHeaders {
 			header[http.CanonicalHeaderKey(name)] = request.Header.Values(name)
 		}
+		// Only the encoded form stays in memory while the query runs.
+		form := request.Form.Encode()
+		clear(request.Form)
+		clear(request.PostForm)
+		formMemory.Shrink(min(formMemory.GetBytes(), int64(len(form)+measureRequestHead(request))))
 		return s.forwardQuery(writer, request, forward.Query{
 			Tenant: tenantID, Route: route, Path: request.URL.EscapedPath(), PathValues: pathValues.Encode(),
-			Form: request.Form.Encode(), Header: header.Encode(),
+			Form: form, Header: header.Encode(),
 			Class: cost.getClass(), Kind: cost.formatKind(route), Priority: cost.getPriority(),
 		})
 	})
@@ -117,7 +122,8 @@ func decodeRequest(ctx context.Context, query forward.Query) (*http.Request, err
 	if err := errors.Join(requestErr, headerErr, pathErr); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "decode the forwarded request: %w", err)
 	}
-	request.URL.RawQuery, request.RequestURI, request.Header = query.Form, query.Form, http.Header(header)
+	// Without a RequestURI, readForm does not charge the form. The receiving node or the transport has done that.
+	request.URL.RawQuery, request.Header = query.Form, http.Header(header)
 	for name := range pathValues {
 		request.SetPathValue(name, pathValues.Get(name))
 	}

@@ -57,3 +57,11 @@ func TestHandlerGetsTheFormAndPathValuesButNoCredential(t *testing.T) {
 	require.Equal(t, `"/\xff" ["b&c" "\xfe"] map[Accept:[1 2]] `+strings.Repeat("x", 300_000), recorder.Body.String())
 	require.Equal(t, "cursor", recorder.Header().Get(cursorHeader))
 }
+
+func TestLargeFormIsChargedOnce(t *testing.T) {
+	s := newAdmissionServer(t)
+	request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader("unused="+strings.Repeat("x", 900_000)))
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	serve := newTestQueryHandler(s, func(http.ResponseWriter, *http.Request, string) error { return nil })
+	require.NoError(t, serve(httptest.NewRecorder(), request, "acme"))
+}

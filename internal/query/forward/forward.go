@@ -133,7 +133,12 @@ func (s *Service) Run(ctx context.Context, query Query, actor string, write Chun
 	if query.Class == admission.ClassNarrow {
 		request.Latency = &s.narrowLatency
 	}
-	return peer.Call(ctx, s.config.Peers, request, call.runAttempt)
+	last, err := peer.Call(ctx, s.config.Peers, request, call.runAttempt)
+	if err != nil && call.isRetryable(err) && call.firstFailure != nil {
+		// That error names the cause, unlike the failed call of a further node.
+		err = call.firstFailure.err
+	}
+	return last, err
 }
 
 // runRemotely does not call write after it has returned.

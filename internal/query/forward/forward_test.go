@@ -75,6 +75,42 @@ func TestErrorOfTheOwnerIsNotRetried(t *testing.T) {
 	}
 }
 
+func TestUnavailableOwnerIsAvoidedOnlyIfAnotherNodeAnswers(t *testing.T) {
+	owner, successor, receiver := startNodes(t)
+	var failureCount atomic.Int64
+	fail := func(context.Context, Execution) (Chunk, error) {
+		failureCount.Add(1)
+		return Chunk{}, status.Errorf(status.Unavailable, "no read quorum")
+	}
+	answer := *successor.owner.execute.Load()
+	owner.SetExecutor(fail)
+	successor.SetExecutor(fail)
+	_, err := readResponse(t.Context(), receiver.Service, "", nil)
+	require.ErrorContains(t, err, "no read quorum")
+	require.Equal(t, 2, failureCount.Load())
+
+	successor.SetExecutor(answer)
+	for range 3 {
+		require.Equal(t, "node-1", require.Value(readResponse(t.Context(), receiver.Service, "", nil)))
+	}
+	require.Equal(t, 3, failureCount.Load())
+}
+
+func TestSlowOutageIsNotAwaitedTwice(t *testing.T) {
+	owner, successor, receiver := startNodes(t)
+	owner.SetExecutor(func(ctx context.Context, _ Execution) (Chunk, error) {
+		wait.Sleep(ctx, maxQuickFailure)
+		return Chunk{}, status.Errorf(status.Unavailable, "the bucket is silent")
+	})
+	successor.SetExecutor(func(ctx context.Context, _ Execution) (Chunk, error) {
+		<-ctx.Done()
+		return Chunk{}, ctx.Err()
+	})
+	_, err := readResponse(t.Context(), receiver.Service, "", nil)
+	require.ErrorCode(t, err, status.Unavailable)
+	require.ErrorContains(t, err, "the bucket is silent")
+}
+
 func TestDeathOfTheOwnerFailsOnlyAResponseThatHasBegun(t *testing.T) {
 	for _, hasBegun := range []bool{false, true} {
 		t.Run(fmt.Sprint(hasBegun), func(t *testing.T) {

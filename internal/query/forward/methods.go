@@ -61,8 +61,7 @@ func (s *Service) handleRun(ctx context.Context, request runRequest) (runReply, 
 	}
 	// These failures may be particular to this node.
 	code := status.GetCode(err)
-	_, isDeliveryError := errors.AsType[deliveryError](err)
-	if isDeliveryError || code == status.Canceled || code >= status.Internal && s.checkReadiness() != nil {
+	if code == status.Canceled || code >= status.Internal && s.checkReadiness() != nil {
 		return runReply{}, err
 	}
 	reply := runReply{ErrorCode: code, ErrorText: []byte(err.Error())}

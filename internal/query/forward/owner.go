@@ -86,11 +86,6 @@ type delivery struct {
 	results chan<- error
 }
 
-// deliveryError means that a chunk has not reached a client.
-type deliveryError struct{ error }
-
-func (e deliveryError) Unwrap() error { return e.error }
-
 var (
 	errNoClient   = status.Errorf(status.Canceled, "all clients of the query have left")
 	errSlowClient = status.Errorf(status.Unavailable, "the client reads too slowly for a response that it shares with others")
@@ -118,13 +113,13 @@ func (o *owner) submit(ctx context.Context, query Query, actor string, write Chu
 		case next := <-added.deliveries:
 			err := context.Cause(ctx)
 			if err == nil {
-				stop := context.AfterFunc(next.ctx, func() { cancel(deliveryError{context.Cause(next.ctx)}) })
+				stop := context.AfterFunc(next.ctx, func() { cancel(context.Cause(next.ctx)) })
 				err = write(ctx, next.chunk)
 				stop()
 			}
 			next.results <- err
 			if err != nil {
-				return Chunk{}, deliveryError{err}
+				return Chunk{}, err
 			}
 		}
 	}
