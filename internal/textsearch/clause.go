@@ -10,6 +10,9 @@ import (
 // maxSeparateLiterals is the number of similar literals up to which a pass for each is faster than one of a literalSet.
 const maxSeparateLiterals = 8
 
+// maxSetLiteralBytes bounds the comparisons of a literalSet for each byte of a text. The search for one literal is linear at any length.
+const maxSetLiteralBytes = 512
+
 // Clause holds for a text that contains at least one of its literals, of which it may have any number. The nil clause has none.
 type Clause struct {
 	literals  []*Literal
@@ -46,6 +49,10 @@ func NewClause(literals ...*Literal) *Clause {
 func planPasses(literals []*Literal) (result passes) {
 	var exact, folded [maxWindowBytes + 2][]*Literal
 	for _, literal := range literals {
+		if len(literal.text) > maxSetLiteralBytes {
+			result.literals = append(result.literals, literal)
+			continue
+		}
 		groups, index := &exact, min(len(literal.text), maxWindowBytes)
 		if literal.ignoresCase {
 			groups = &folded

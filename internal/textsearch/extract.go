@@ -13,6 +13,8 @@ const (
 	maxProductTerms  = 16
 	maxTermBytes     = 128
 	maxAnalysisDepth = 32
+	// maxTotalTerms bounds the terms of all products, and with them the time of an analysis, which has no checkpoint.
+	maxTotalTerms = 1 << 18
 )
 
 // foldEscapes are the two non-ASCII characters that simple case folding equates with an ASCII letter. A term that
@@ -74,6 +76,8 @@ type summarizer struct {
 	// parser makes such classes of a list, whose alternatives id0|id1|…|id9 become id[0-9].
 	spareClassRunes  int
 	alternationDepth int
+	// totalTermCount counts toward maxTotalTerms.
+	totalTermCount int
 }
 
 func (s *summarizer) summarize(tree *syntax.Regexp, depth int) summary {
@@ -87,7 +91,7 @@ func (s *summarizer) summarize(tree *syntax.Regexp, depth int) summary {
 		syntax.OpNoWordBoundary:
 		return summary{terms: []term{{}}, hasAssertion: true}
 	case syntax.OpLiteral:
-		if text := string(tree.Rune); len(text) == len(tree.Rune) {
+		if text := string(tree.Rune); len(text) == len(tree.Rune) && len(text) <= maxTermBytes {
 			hasLetter, ignoresCase := slices.ContainsFunc([]byte(text), isLetter), tree.Flags&syntax.FoldCase != 0
 			return summary{terms: []term{{text, hasLetter && ignoresCase, hasLetter && !ignoresCase}}}
 		}
@@ -95,7 +99,7 @@ func (s *summarizer) summarize(tree *syntax.Regexp, depth int) summary {
 		for index, character := range tree.Rune {
 			parts[index] = summarizeRune(character, tree.Flags&syntax.FoldCase != 0)
 		}
-		return concatenate(parts)
+		return s.concatenate(parts)
 	case syntax.OpCharClass:
 		if s.alternationDepth == 0 {
 			return summarizeClass(tree.Rune, maxClassRunes)
@@ -115,7 +119,7 @@ func (s *summarizer) summarize(tree *syntax.Regexp, depth int) summary {
 	case tree.Op == syntax.OpCapture:
 		return parts[0]
 	case tree.Op == syntax.OpConcat:
-		return concatenate(parts)
+		return s.concatenate(parts)
 	case tree.Op == syntax.OpAlternate:
 		return alternate(parts)
 	case tree.Op == syntax.OpQuest:
@@ -174,11 +178,11 @@ func alternate(parts []summary) summary {
 }
 
 // concatenate multiplies out each maximal sequence of parts that has few enough terms.
-func concatenate(parts []summary) summary {
+func (s *summarizer) concatenate(parts []summary) summary {
 	var finished []Requirement
 	current := summary{terms: []term{{}}}
 	for _, part := range parts {
-		if product, ok := multiply(current, part); ok {
+		if product, ok := s.multiply(current, part); ok {
 			current = product
 		} else {
 			finished = append(finished, current.getRequirement())
@@ -191,11 +195,12 @@ func concatenate(parts []summary) summary {
 	return summary{requirement: RequireAll(append(finished, current.getRequirement())...)}
 }
 
-func multiply(left, right summary) (summary, bool) {
+func (s *summarizer) multiply(left, right summary) (summary, bool) {
 	count := len(left.terms) * len(right.terms)
-	if count == 0 || count > max(maxProductTerms, len(left.terms), len(right.terms)) {
+	if count == 0 || count > max(maxProductTerms, len(left.terms), len(right.terms)) || s.totalTermCount+count > maxTotalTerms {
 		return summary{}, false
 	}
+	s.totalTermCount += count
 	product := summary{terms: make([]term, 0, count), hasAssertion: left.hasAssertion || right.hasAssertion}
 	for _, prefix := range left.terms {
 		for _, suffix := range right.terms {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -91,6 +93,25 @@ func TestListOfAnyLengthNeedsNoAutomaton(t *testing.T) {
 				t.Errorf("%d IDs as %s have the error %v, or no exact clause", count, format, err)
 			}
 		}
+	}
+}
+
+func TestAnalysisOfAListBeforeManyAssertionsIsBounded(t *testing.T) {
+	var words []string
+	for index := range int64(2000) {
+		words = append(words, strconv.FormatInt(1300+index*7919%40_000, 36))
+	}
+	pattern := "(" + strings.Join(words, "|") + ")" + strings.Repeat(`\b`, 2000)
+	// Each assertion would copy each word.
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	compiled, err := CompileRegexp(pattern)
+	runtime.ReadMemStats(&after)
+	if size := after.TotalAlloc - before.TotalAlloc; err != nil || size > 30<<20 {
+		t.Fatalf("the compilation allocated %d bytes, and has the error %v", size, err)
+	}
+	if !compiled.Match([]byte(words[77]+" ")) || compiled.Match([]byte(words[77]+"_")) {
+		t.Errorf("the expression does not match %q exactly at the end of a word", words[77])
 	}
 }
 
