@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/admission"
 )
@@ -35,6 +36,7 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 		ListNeighbors: func() []model.Peer { return listNeighbors(s.rings.Current(), self.ID) },
 		GetRing:       s.rings.Current,
 		SendProbe:     s.sendLoadProbe,
+		RequestSpeed:  s.requestSpeed,
 		PublishReport: s.server.SetLoadReport, Logger: s.logger,
 	})
 	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
@@ -46,6 +48,21 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 func (s *services) sendLoadProbe(target model.Peer, done func(error)) {
 	method := transport.Method{ID: transport.MethodProbeLoad.ID, Class: s.client.SelectProbeClass(target)}
 	s.client.Send(target, method, loadProbeTimeout, func(_ []byte, err error) { done(err) })
+}
+
+var speedFeature = version.Feature{Name: "measuring the speed of a neighbor", Version: 3}
+
+func (s *services) requestSpeed(target model.Peer, done func(speed float64)) {
+	if !s.versions.IsActive(speedFeature) {
+		return
+	}
+	request, _ := transport.Marshal(struct{}{}) // An empty struct always has an encoding.
+	s.client.Send(target, transport.MethodMeasureSpeed, loadProbeTimeout, func(response []byte, err error) {
+		var speed float64
+		if err == nil && transport.Unmarshal(response, &speed) == nil {
+			done(speed)
+		}
+	}, request)
 }
 
 func (s *services) runLoadMonitor(ctx context.Context) error {
@@ -72,7 +89,10 @@ func (s *services) serveBuilderLoad(ctx context.Context, request struct{}) (merg
 	return load, err
 }
 
-func registerLoadProbe(server *transport.Server) {
+func (s *services) registerLoadProbes(server *transport.Server) {
+	transport.HandleTyped(server, transport.MethodMeasureSpeed, func(context.Context, struct{}) (float64, error) {
+		return s.scheduler.MeasureSpeed(), nil
+	})
 	server.HandleAsync(transport.MethodProbeLoad, func(_ []byte, reply func([]byte, error)) { reply(nil, nil) })
 }
 

@@ -25,7 +25,7 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.ruler.RegisterMethods, RegisterRoutes: s.ruler.RegisterRoutes, Run: s.ruler.Run, DeleteTenant: s.ruler.DeleteTenant},
 		{RegisterMethods: s.usage.RegisterMethods, RegisterRoutes: s.usage.RegisterRoutes, Run: s.usage.Run},
 		{RegisterMethods: s.erasure.RegisterMethods, Run: s.erasure.Run},
-		{RegisterMethods: registerLoadProbe, Run: s.runLoadMonitor},
+		{RegisterMethods: s.registerLoadProbes, Run: s.runLoadMonitor},
 		{Run: s.paceBucketTraffic},
 		{Run: s.distributor.Run},
 		{Run: s.firstArrivals.Run},

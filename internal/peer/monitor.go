@@ -39,7 +39,7 @@ const (
 	maxOutlierTime = 160 * time.Second
 )
 
-// MonitorConfig configures a Monitor. All fields but GetRing are required.
+// MonitorConfig configures a Monitor. All fields but GetRing and RequestSpeed are required.
 type MonitorConfig struct {
 	Self  model.Peer
 	Table *Nodes
@@ -56,6 +56,8 @@ type MonitorConfig struct {
 	GetRing func() *ring.Ring
 	// SendProbe sends a request that is answered at once. It does not block, and calls done exactly once.
 	SendProbe func(target model.Peer, done func(err error))
+	// RequestSpeed calls done with the result of MeasureSpeed on target, unless that fails. It does not block.
+	RequestSpeed func(target model.Peer, done func(speed float64))
 	// PublishReport is transport.Server.SetLoadReport.
 	PublishReport func(report uint32)
 	Logger        *slog.Logger
@@ -76,12 +78,14 @@ type Monitor struct {
 	outlierCause atomic.Pointer[error]
 	// meanSaturation and searchShare hold the bits of a float64.
 	meanSaturation, searchShare atomic.Uint64
+	neighborSpeed               atomic.Pointer[float64]
 
 	// Only Run uses the remaining fields.
 	load      Load
 	roundTrip time.Duration
-	// slowdown is the mean inverse of the measured speeds. delayTime is the last time at which the node was delayed as no outlier.
-	slowdown  float64
+	// slowdown and neighborSlowdown are the mean inverses of the measured speeds.
+	slowdown, neighborSlowdown float64
+	// delayTime is when the node was last delayed while it was no outlier.
 	delayTime time.Time
 	// disagreementCount is the number of consecutive checks that have contradicted load.IsOutlier.
 	disagreementCount int
@@ -95,7 +99,7 @@ func NewMonitor(config MonitorConfig) *Monitor {
 	config.Table.mutex.Lock()
 	defer config.Table.mutex.Unlock()
 	config.Table.sendProbe = config.SendProbe
-	return &Monitor{config: config, slowdown: 1, holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}}
+	return &Monitor{config: config, slowdown: 1, neighborSlowdown: 1, holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}}
 }
 
 // CheckOutlier returns the reason, if any, for which this node is an outlier. It is safe for concurrent use.

@@ -98,6 +98,10 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 				done(nil)
 			})
 		},
+		RequestSpeed: func(target model.Peer, done func(float64)) {
+			other, _ := c.getState(slices.Index(c.peers, target))
+			done(other.speed)
+		},
 		PublishReport: func(report uint32) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

@@ -1,18 +1,20 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"time"
 )
 
 const (
 	// minSpeed is the fraction of a core's time below which a node cannot answer in time, whatever work it gives up.
 	minSpeed = 0.2
-	// A node below minDelayedSpeed is slow too, but only once its delays exceed delayFactor times the median by slowDelayMargin.
-	// A push waits several times on each node, so that margin is where the slowest 1% begin to take 250 ms.
+	// A node below minDelayedSpeed times the speed of its neighbors is slow too, but only once its delays exceed delayFactor times
+	// the median by slowDelayMargin. A push waits several times on each node, so the slowest 1% then approach 250 ms.
 	minDelayedSpeed = 0.7
 	slowDelayMargin = 15 * time.Millisecond
-	// Such a node has recovered at minRecoveredSpeed.
+	// Such a node has recovered at minRecoveredSpeed times their speed.
 	minRecoveredSpeed = 0.85
 	// One measurement of the speed can fit between two pauses, so the monitor averages them. A wrong return to work delays pushes, so
 	// an outlier's average covers more of them.
@@ -27,22 +29,34 @@ const (
 // checkSpeed returns an error if the node gets too little CPU time.
 func (m *Monitor) checkSpeed(median Load) error {
 	isDelayed := m.load.QueueDelay+m.roundTrip > delayFactor*(median.QueueDelay+median.IODelay)+slowDelayMargin
-	speed, smoothingTime := 1.0, speedSmoothingTime
+	speed, neighborSpeed, smoothingTime := 1.0, 1.0, speedSmoothingTime
 	if isDelayed || m.load.IsOutlier || m.load.IsBusy && m.load.Saturation >= minProbedSaturation {
-		speed = m.config.MeasureSpeed()
+		speed, neighborSpeed = m.config.MeasureSpeed(), m.sampleNeighborSpeed()
 	}
 	if m.load.IsOutlier {
 		smoothingTime = outlierSpeedSmoothingTime
 	}
 	m.slowdown = addToAverage(m.slowdown, 1/max(speed, minSpeed), checkInterval, smoothingTime)
-	isSlow := isDelayed && m.slowdown > 1/minDelayedSpeed
+	m.neighborSlowdown = addToAverage(m.neighborSlowdown, 1/max(neighborSpeed, minSpeed), checkInterval, smoothingTime)
+	relativeSpeed := m.neighborSlowdown / m.slowdown
 	if isDelayed && speed >= minSpeed && !m.load.IsOutlier {
 		m.delayTime = time.Now()
 	}
-	// The delays of an outlier end when its work has left. Its peers may be as slow, so it takes work again after maxOutlierTime.
-	isStillSlow := m.load.IsOutlier && time.Since(m.delayTime) < maxOutlierTime && m.slowdown > 1/minRecoveredSpeed
+	// The delays of an outlier end when its work has left. It takes work again after maxOutlierTime, in case the load has fallen.
+	isStillSlow := m.load.IsOutlier && time.Since(m.delayTime) < maxOutlierTime && relativeSpeed < minRecoveredSpeed
+	isSlow := isDelayed && relativeSpeed < minDelayedSpeed
 	if speed < minSpeed || isSlow || isStillSlow {
 		return fmt.Errorf("a task gets only %.0f%% of the time of a core", 100*min(speed, 1/m.slowdown))
 	}
 	return nil
+}
+
+// sampleNeighborSpeed asks a random neighbor for its speed, and returns the last reply of any, or 1 before the first.
+func (m *Monitor) sampleNeighborSpeed() float64 {
+	if neighbors := m.config.ListNeighbors(); len(neighbors) > 0 && m.config.RequestSpeed != nil {
+		if target := neighbors[rand.IntN(len(neighbors))]; m.config.Table.GetCondition(target) < Avoided {
+			m.config.RequestSpeed(target, func(speed float64) { m.neighborSpeed.Store(&speed) })
+		}
+	}
+	return *cmp.Or(m.neighborSpeed.Load(), new(1.0))
 }

@@ -18,9 +18,10 @@ func TestNodeAtHalfSpeedIsAnOutlierOnlyAfterLongQueues(t *testing.T) {
 	})
 }
 
-func TestEquallySlowMachinesWithEqualQueuesAreNoOutliers(t *testing.T) {
+func TestLongQueuesOnOneOfEquallySlowMachinesMakeNoOutlier(t *testing.T) {
 	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
-		c.setMachines(machine{saturation: 1, speed: 0.5, queueDelay: time.Second, delay: time.Millisecond}, 0, 1, 2)
+		c.setMachines(machine{speed: 0.5, delay: time.Millisecond}, 1, 2)
+		c.setMachines(machine{saturation: 1, speed: 0.5, queueDelay: time.Second}, 0)
 		c.requireOutliersAfter(time.Minute)
 	})
 }

@@ -132,6 +132,9 @@ var (
 	MethodCommitSlice    = Method{ID: 758, Class: ClassBulk}    // commitRequest, commitReply; to the owner
 )
 
+// MethodMeasureSpeed returns the result of sched.Scheduler.MeasureSpeed. It needs cluster version 3.
+var MethodMeasureSpeed = Method{ID: 711, Class: ClassControl}
+
 // Methods of ruler.
 var (
 	MethodCanEvaluateRules = Method{ID: 800, Class: ClassControl} // whether the caller can read the bucket, whether the node evaluates rules
