@@ -24,9 +24,9 @@ const (
 
 var errStalledClient = status.Errorf(status.Canceled, "the client has stopped reading the response")
 
-// chunkedResponse divides the response of a query's handler into chunks, on the node that runs the query. The handler holds a
-// CPU slot while it produces a chunk, but not while the client reads. The first chunk needs none, so a small response waits
-// for nothing.
+// chunkedResponse divides the response of a query's handler into chunks, on the node that runs the query. The handler
+// holds a CPU slot while it produces a chunk, but not while the client reads. The first chunk needs none, so a small
+// response waits for nothing.
 type chunkedResponse struct {
 	server    *server
 	ctx       context.Context
@@ -96,9 +96,10 @@ func (r *chunkedResponse) sendChunk() (err error) {
 	return err
 }
 
-// watchForStall returns the context for the write of one chunk. After stallTimeout, it ends as soon as a tenant other than
-// tenantID waits for memory, or deadline has passed.
-func (s *server) watchForStall(ctx context.Context, tenantID string, deadline time.Time) (_ context.Context, stop func()) {
+// watchForStall returns the context for the write of one chunk. After stallTimeout, it ends as soon as a tenant other
+// than tenantID waits for memory, or deadline has passed.
+func (s *server) watchForStall(ctx context.Context, tenantID string, deadline time.Time,
+) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(stallTimeout, func() {
 		for !s.Memory.IsDelayingOthers(tenantID) && time.Now().Before(deadline) && wait.Sleep(ctx, stallTimeout/5) {
@@ -135,7 +136,8 @@ func (r *clientResponse) writeChunk(ctx context.Context, chunk forward.Chunk) er
 		r.writer.WriteHeader(chunk.StatusCode)
 	}
 	// The chunk is in memory already, so a lack of memory only limits the time for which it may stay.
-	reservation, isGranted := r.server.Memory.TryReserve(memory.Request{Class: memory.Query, Tenant: r.tenantID, Bytes: int64(len(chunk.Body))})
+	chunkMemory := memory.Request{Class: memory.Query, Tenant: r.tenantID, Bytes: int64(len(chunk.Body))}
+	reservation, isGranted := r.server.Memory.TryReserve(chunkMemory)
 	defer reservation.Release()
 	stallDeadline := r.deadline
 	if !isGranted {

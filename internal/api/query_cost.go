@@ -13,13 +13,15 @@ import (
 )
 
 const (
-	// maxNarrowRange is the longest interval of rounds. A longer range can list most of a large tenant's unpublished data.
+	// maxNarrowRange is the longest interval of rounds. A longer range can list most of a large tenant's unpublished
+	// data.
 	maxNarrowRange = 10 * time.Second
 	// A query over more than maxSearchRange is heavy.
 	maxSearchRange = 2 * time.Hour
 	// A log query with a limit above maxSearchLimit is a page of an export.
 	maxSearchLimit = 5000
-	// A query that needs more than maxClassifiedBytes to compile is costly in itself, so it is not compiled for its class.
+	// A query that needs more than maxClassifiedBytes to compile is costly in itself, so it is not compiled for its
+	// class.
 	maxClassifiedBytes = 1 << 20
 )
 
@@ -70,8 +72,8 @@ func (c queryCost) getClass() admission.Class {
 	return admission.ClassSearch
 }
 
-// formatKind returns the kind for admission.Gate.Enqueue. It has no selector and no text, since a backlog makes all queries of one
-// form slow, and their number must stay small. Ranges within about a factor of 4 count as equal.
+// formatKind returns the kind for admission.Gate.Enqueue. It has no selector and no text, since a backlog makes all
+// queries of one form slow, and their number must stay small. Ranges within about a factor of 4 count as equal.
 func (c queryCost) formatKind(route string) string {
 	return fmt.Sprint(route, c.isMetric, c.lineUse, bits.Len64(uint64(c.rangeLength/time.Minute))/2)
 }

@@ -24,8 +24,9 @@ var forwardedHeaders = []string{"Accept", "Accept-Encoding", "Cache-Control", en
 
 var wildcardPattern = regexp.MustCompile(`\{(\w+)`)
 
-// handleQuery registers an endpoint that changes nothing, and that the tenant's owner answers. The node that receives a request
-// authorizes it, before and after the query. Whatever restricts the query must therefore be in the request's form.
+// handleQuery registers an endpoint that changes nothing, and that the tenant's owner answers. The node that receives a
+// request authorizes it, before and after the query. Whatever restricts the query must therefore be in the request's
+// form.
 func (s *server) handleQuery(pattern string, serve tenantHandler) {
 	_, route, _ := strings.Cut(pattern, " ")
 	s.queryHandlers[route] = serve
@@ -111,7 +112,8 @@ func (s *server) executeQuery(ctx context.Context, execution forward.Execution) 
 		return err
 	}
 	isHeavy := query.Priority == control.PriorityHeavy
-	err = s.admitRead(isHeavy, s.controlQuery(execution.Actor, query.Priority, respond))(response, request, query.Tenant)
+	admitAndRespond := s.admitRead(isHeavy, s.controlQuery(execution.Actor, query.Priority, respond))
+	err = admitAndRespond(response, request, query.Tenant)
 	return last, err
 }
 

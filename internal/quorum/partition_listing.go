@@ -11,9 +11,9 @@ import (
 	"ringlog/internal/transport"
 )
 
-// List can be divided among nodes, so that the records of a partition never leave the node that scans them. That node calls
-// ListPartition, and the coordinator passes the summaries of all partitions to CombineSummaries. Together, they apply the same
-// checks as List to the same responses.
+// List can be divided among nodes, so that the records of a partition never leave the node that scans them. That node
+// calls ListPartition, and the coordinator passes the summaries of all partitions to CombineSummaries. Together, they
+// apply the same checks as List to the same responses.
 
 // PartitionRequest selects a part of a listing.
 type PartitionRequest struct {
@@ -27,14 +27,15 @@ type PartitionRequest struct {
 // PartitionSummary is everything that the listing of a partition has besides its records.
 type PartitionSummary []byte
 
-// CanDivideListing reports whether ListPartition can read the read set of tenant under r. A recovery or a lost partition
-// needs List.
+// CanDivideListing reports whether ListPartition can read the read set of tenant under r. A recovery or a lost
+// partition needs List.
 func CanDivideListing(r *ring.Ring, tenant string) bool {
 	return r.CheckReadable() == nil && !slices.ContainsFunc(r.GetReadSet(tenant), ring.Partition.IsLost)
 }
 
 // ListPartition reads a quorum of one partition. It fails if this node or a replica has a newer ring than request.
-func (c *Client) ListPartition(ctx context.Context, request PartitionRequest, maxRecords int) ([]ListedRecord, PartitionSummary, error) {
+func (c *Client) ListPartition(ctx context.Context, request PartitionRequest, maxRecords int,
+) ([]ListedRecord, PartitionSummary, error) {
 	r, err := c.waitForRing(ctx, request.RingVersion)
 	if err != nil {
 		return nil, nil, err
@@ -45,7 +46,8 @@ func (c *Client) ListPartition(ctx context.Context, request PartitionRequest, ma
 			request.Partition, request.RingVersion, r.Version)
 	}
 	responses, err := c.readPartition(ctx, r, &partition, listRequest{
-		Partition: partition.ID, RingVersion: r.Version, Tenant: request.Tenant, TimeRange: request.TimeRange, MaxRecords: maxRecords,
+		Partition: partition.ID, RingVersion: r.Version, Tenant: request.Tenant, TimeRange: request.TimeRange,
+		MaxRecords: maxRecords,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -66,9 +68,10 @@ func (c *Client) ListPartition(ctx context.Context, request PartitionRequest, ma
 	return listing.Records, summary, err
 }
 
-// CombineSummaries returns the result of List without its records. summaries is parallel to the tenant's read set in r, for which
-// CanDivideListing is true.
-func (c *Client) CombineSummaries(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange, summaries []PartitionSummary,
+// CombineSummaries returns the result of List without its records. summaries is parallel to the tenant's read set in r,
+// for which CanDivideListing is true.
+func (c *Client) CombineSummaries(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange,
+	summaries []PartitionSummary,
 ) (Listing, error) {
 	responses := make([][]listResponse, len(summaries))
 	for index, summary := range summaries {

@@ -1,12 +1,13 @@
 // Package admission bounds the queries that each tenant runs at once.
 //
-// A query waits in many queues, on many nodes: for listings, memory, the bucket and CPU slots. All of them are fair by tenant,
-// and none refuses a task, since that would waste the query's other tasks. The only refusal is at the gate, before a query has
-// done any work. Package forward brings all queries of a tenant to one node's gate.
+// A query waits in many queues, on many nodes: for listings, memory, the bucket and CPU slots. All of them are fair by
+// tenant, and none refuses a task, since that would waste the query's other tasks. The only refusal is at the gate,
+// before a query has done any work. Package forward brings all queries of a tenant to one node's gate.
 //
-// The gate serves the newest waiter first, and refuses one that has waited for maxWait. In a lasting overload, answers and
-// refusals are therefore both quick. A backlog may also end by itself: it may be a dashboard's panels, or follow from a fault.
-// Unless the gate has refused a query recently, it therefore defers a bounded number of waiters instead of refusing them.
+// The gate serves the newest waiter first, and refuses one that has waited for maxWait. In a lasting overload, answers
+// and refusals are therefore both quick. A backlog may also end by itself: it may be a dashboard's panels, or follow
+// from a fault. Unless the gate has refused a query recently, it therefore defers a bounded number of waiters instead
+// of refusing them.
 package admission
 
 import (
@@ -21,8 +22,8 @@ import (
 	"ringlog/internal/status"
 )
 
-// Class is the likely cost of a query, as far as its request shows it. Each class of a tenant has its own permits and its own
-// queue, so costly queries cannot lock out cheap ones. Its values are sent between nodes.
+// Class is the likely cost of a query, as far as its request shows it. Each class of a tenant has its own permits and
+// its own queue, so costly queries cannot lock out cheap ones. Its values are sent between nodes.
 type Class uint8
 
 // The classes.
@@ -35,8 +36,8 @@ const (
 	ClassParsing
 	// ClassLong is for a query of a long time range, and for a page of an export.
 	ClassLong
-	// ClassRule is for the evaluation of a rule. Those start in arrival order, are never refused, and do not count against
-	// max_concurrent_queries: a refused evaluation is a late alert.
+	// ClassRule is for the evaluation of a rule. Those start in arrival order, are never refused, and do not count
+	// against max_concurrent_queries: a refused evaluation is a late alert.
 	ClassRule
 	classCount
 )
@@ -49,18 +50,19 @@ func (c Class) IsValid() bool { return c < classCount }
 func (c Class) String() string { return classNames[c] }
 
 const (
-	// minPermitCount queries keep a tenant's workers busy at any cluster size, since each query has tasks on all of them.
+	// minPermitCount queries keep a tenant's workers busy at any cluster size, since each query has tasks on all of
+	// them.
 	minPermitCount = 8
-	// The further permits of a class are for the kinds of query that have fewer than maxReservedPerKind running. Queries that
-	// have become slow therefore cannot hold all permits, unless they are of many kinds.
+	// The further permits of a class are for the kinds of query that have fewer than maxReservedPerKind running.
+	// Queries that have become slow therefore cannot hold all permits, unless they are of many kinds.
 	maxReservedPerKind = 2
 	// ruleLimit replaces max_concurrent_queries for ClassRule.
 	ruleLimit = 64
 
 	// maxWait is the time after which a waiter is refused or deferred.
 	maxWait = 500 * time.Millisecond
-	// A class defers up to maxDeferredCount waiters, unless one of those has waited for maxDeferredAge, or it has refused one
-	// within overloadTime. A deferred waiter is never refused, so only the query timeout bounds its wait.
+	// A class defers up to maxDeferredCount waiters, unless one of those has waited for maxDeferredAge, or it has
+	// refused one within overloadTime. A deferred waiter is never refused, so only the query timeout bounds its wait.
 	maxDeferredCount = 64
 	maxDeferredAge   = 2 * time.Second
 	overloadTime     = 5 * time.Second
@@ -69,8 +71,8 @@ const (
 // getPermitCount returns the permits of one class that any query may take, for a max_concurrent_queries of limit.
 func getPermitCount(limit int) int { return max(limit/8, minPermitCount) }
 
-// getMaxRunningCount returns the part of limit for one class. Each of the four classes that limit covers gets a quarter. A
-// class gets up to half of a small limit, since a quarter would leave the cluster idle.
+// getMaxRunningCount returns the part of limit for one class. Each of the four classes that limit covers gets a
+// quarter. A class gets up to half of a small limit, since a quarter would leave the cluster idle.
 func getMaxRunningCount(limit int) int { return max(limit/4, min((limit+1)/2, minPermitCount)) }
 
 // Gate admits the queries of all tenants on one node. It is safe for concurrent use.
@@ -129,10 +131,12 @@ func NewGate(getLimit func(tenant string) int, registerer prometheus.Registerer)
 	}
 }
 
-// Enqueue adds a query of tenant. Queries with one kind are expected to become slow together. The caller must call Release
-// on the result, whatever Wait returns.
+// Enqueue adds a query of tenant. Queries with one kind are expected to become slow together. The caller must call
+// Release on the result, whatever Wait returns.
 func (g *Gate) Enqueue(tenant string, class Class, kind string) *Ticket {
-	ticket := &Ticket{gate: g, tenant: tenant, class: class, kind: kind, arrivalTime: time.Now(), admitted: make(chan struct{})}
+	ticket := &Ticket{
+		gate: g, tenant: tenant, class: class, kind: kind, arrivalTime: time.Now(), admitted: make(chan struct{}),
+	}
 	limit := g.getLimit(tenant)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -152,7 +156,8 @@ func (g *Gate) Enqueue(tenant string, class Class, kind string) *Ticket {
 	return ticket
 }
 
-// Wait returns nil when the query may start. Otherwise it returns the cause of ctx, or a refusal with status.RateLimited.
+// Wait returns nil when the query may start. Otherwise it returns the cause of ctx, or a refusal with
+// status.RateLimited.
 func (t *Ticket) Wait(ctx context.Context) error {
 	var timeout <-chan time.Time
 	if t.class != ClassRule {
@@ -191,11 +196,12 @@ func (t *Ticket) deferOrRefuse() error {
 	class.refusalTime = time.Now()
 	t.gate.refusals.WithLabelValues(t.class.String()).Inc()
 	return status.Errorf(status.RateLimited, "tenant %s has %d running queries, %d of them in this query's class %q, and its "+
-		"max_concurrent_queries is %d; retry later", t.tenant, state.countRunningQueries(), class.runningCount, t.class, state.limit)
+		"max_concurrent_queries is %d; retry later", t.tenant, state.countRunningQueries(), class.runningCount, t.class,
+		state.limit)
 }
 
-// MarkShared records that the query answers several requests. It may then always be deferred: viewers who repeat a dashboard
-// keep the queue from ever being empty, but they cannot make it longer than the dashboard.
+// MarkShared records that the query answers several requests. It may then always be deferred: viewers who repeat a
+// dashboard keep the queue from ever being empty, but they cannot make it longer than the dashboard.
 func (t *Ticket) MarkShared() {
 	t.gate.mutex.Lock()
 	defer t.gate.mutex.Unlock()
@@ -259,8 +265,8 @@ func (s *tenantState) countRunningQueries() (count int) {
 	return count
 }
 
-// takeNextWaiter removes and returns the next waiter of class that may start, or nil. The newest recent one and the oldest
-// deferred one take turns.
+// takeNextWaiter removes and returns the next waiter of class that may start, or nil. The newest recent one and the
+// oldest deferred one take turns.
 func (s *tenantState) takeNextWaiter(class Class) *Ticket {
 	state, limit, totalCount := &s.classes[class], ruleLimit, 0
 	if class != ClassRule {
@@ -290,5 +296,6 @@ func (s *tenantState) takeNextWaiter(class Class) *Ticket {
 
 func (s *classState) removeWaiter(removed *Ticket) {
 	isRemoved := func(ticket *Ticket) bool { return ticket == removed }
-	s.recentWaiters, s.deferredWaiters = slices.DeleteFunc(s.recentWaiters, isRemoved), slices.DeleteFunc(s.deferredWaiters, isRemoved)
+	s.recentWaiters = slices.DeleteFunc(s.recentWaiters, isRemoved)
+	s.deferredWaiters = slices.DeleteFunc(s.deferredWaiters, isRemoved)
 }

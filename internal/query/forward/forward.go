@@ -1,12 +1,15 @@
-// Package forward runs each query on its tenant's owner, and returns the response through the node that received the request.
+// Package forward runs each query on its tenant's owner, and returns the response through the node that received the
+// request.
 //
-// Clients use random nodes, so none of those sees more than a few of a tenant's queries. The owner sees all of them. It can
-// therefore bound them with one gate, and answer equal ones with one execution. It also has the tenant's manifest, and open
-// connections to its partitions. No answer depends on the choice of the node: if the owner fails, the next one takes over.
+// Clients use random nodes, so none of those sees more than a few of a tenant's queries. The owner sees all of them. It
+// can therefore bound them with one gate, and answer equal ones with one execution. It also has the tenant's manifest,
+// and open connections to its partitions. No answer depends on the choice of the node: if the owner fails, the next one
+// takes over.
 //
-// The receiving node's call stays open for the whole response, so its end cancels the query. Its reply is the last chunk of the
-// response, which is usually the only one. The owner sends each earlier chunk in a call of its own, which returns when the client
-// has taken the chunk. A slow client thus slows the encoder, and the result stays in the owner's accounted memory.
+// The receiving node's call stays open for the whole response, so its end cancels the query. Its reply is the last
+// chunk of the response, which is usually the only one. The owner sends each earlier chunk in a call of its own, which
+// returns when the client has taken the chunk. A slow client thus slows the encoder, and the result stays in the
+// owner's accounted memory.
 package forward
 
 import (
@@ -34,8 +37,8 @@ import (
 // Feature covers MethodRunQuery and MethodSendQueryChunk. Without it, each node runs the queries that it receives.
 var Feature = version.Feature{Name: "forwarding of queries to their tenant's owner", Version: 3}
 
-// Query is everything that determines the response to an authorized read request. The owner gets no credential and no context
-// value. Equal values may share one response.
+// Query is everything that determines the response to an authorized read request. The owner gets no credential and no
+// context value. Equal values may share one response.
 type Query struct {
 	Tenant string `cbor:"1,keyasint"`
 	// Route is the endpoint's pattern without a method. Path and the next three fields are URL-encoded.
@@ -66,8 +69,8 @@ type Config struct {
 	Gate       *admission.Gate
 	Registerer prometheus.Registerer
 
-	// ListOwners returns the owner of tenant and its successors, or nothing if this node must run the query. If it is nil, the
-	// remaining fields are unused.
+	// ListOwners returns the owner of tenant and its successors, or nothing if this node must run the query. If it is
+	// nil, the remaining fields are unused.
 	ListOwners func(tenant string) []model.Peer
 	Self       model.Peer
 	Client     *transport.Client
@@ -76,7 +79,8 @@ type Config struct {
 	CheckReadiness func() error
 }
 
-// Service is one node's side of the forwarding, both as the receiver of requests and as an owner. It is safe for concurrent use.
+// Service is one node's side of the forwarding, both as the receiver of requests and as an owner. It is safe for
+// concurrent use.
 type Service struct {
 	config Config
 	owner  owner
@@ -107,8 +111,8 @@ func New(config Config) *Service {
 // SetExecutor sets the function that runs the admitted queries.
 func (s *Service) SetExecutor(execute Executor) { s.owner.execute.Store(&execute) }
 
-// Run returns the last chunk of the response to query, after it has passed all earlier ones to write, one at a time. actor is
-// as in control.Description.
+// Run returns the last chunk of the response to query, after it has passed all earlier ones to write, one at a time.
+// actor is as in control.Description.
 func (s *Service) Run(ctx context.Context, query Query, actor string, write ChunkWriter) (Chunk, error) {
 	var targets []model.Peer
 	if s.config.ListOwners != nil {
@@ -125,8 +129,8 @@ func (s *Service) Run(ctx context.Context, query Query, actor string, write Chun
 		service: s, query: query, actor: actor, write: write, targets: append(slices.Clip(targets), s.config.Self),
 		startTime: time.Now(),
 	}
-	// A target is left only if it fails, is silent or is known to be slow. A long wait at its gate is no reason: a hedge would
-	// open a second gate in each overload. Only the cheapest class is hedged when it is merely late.
+	// A target is left only if it fails, is silent or is known to be slow. A long wait at its gate is no reason: a
+	// hedge would open a second gate in each overload. Only the cheapest class is hedged when it is merely late.
 	request := peer.Request[model.Peer]{
 		Targets: call.targets, Acceptable: peer.Slow, MinHedgeDelay: minHedgeDelay, IsRetryable: call.isRetryable,
 	}
@@ -142,7 +146,8 @@ func (s *Service) Run(ctx context.Context, query Query, actor string, write Chun
 }
 
 // runRemotely does not call write after it has returned.
-func (s *Service) runRemotely(ctx context.Context, target model.Peer, request runRequest, write ChunkWriter) (Chunk, error) {
+func (s *Service) runRemotely(ctx context.Context, target model.Peer, request runRequest, write ChunkWriter,
+) (Chunk, error) {
 	var writeMutex sync.Mutex
 	ctx, cancel := context.WithCancel(ctx)
 	request.CallerID, request.CallerAddress, request.AttemptID = s.config.Self.ID, s.config.Self.Address, rand.Uint64()
@@ -164,9 +169,11 @@ func (s *Service) runRemotely(ctx context.Context, target model.Peer, request ru
 	}()
 	defer cancel()
 	s.forwardedCount.Inc()
-	reply, err := transport.CallTyped[runRequest, runReply](ctx, s.config.Client, target, transport.MethodRunQuery, request)
+	reply, err := transport.CallTyped[runRequest, runReply](ctx, s.config.Client, target, transport.MethodRunQuery,
+		request)
 	if err == nil && reply.ErrorCode != 0 {
-		err = queryError{&status.Error{Code: reply.ErrorCode, RetryAfter: reply.RetryAfter, Cause: errors.New(string(reply.ErrorText))}}
+		cause := errors.New(string(reply.ErrorText))
+		err = queryError{&status.Error{Code: reply.ErrorCode, RetryAfter: reply.RetryAfter, Cause: cause}}
 	}
 	return reply.Last, err
 }

@@ -17,18 +17,19 @@ import (
 const (
 	// minHedgeDelay is the least time after which a query of admission.ClassNarrow is also sent to the next owner.
 	minHedgeDelay = 500 * time.Millisecond
-	// A query of another class that is older than maxHedgeAge is hedged only when its node is unreachable. A busy owner is
-	// often silent for a moment, and each such moment would repeat all its long queries behind a second gate.
+	// A query of another class that is older than maxHedgeAge is hedged only when its node is unreachable. A busy owner
+	// is often silent for a moment, and each such moment would repeat all its long queries behind a second gate.
 	maxHedgeAge = time.Second
 	// failurePollInterval is the time between two checks of that node.
 	failurePollInterval = 50 * time.Millisecond
-	// After a 503 that took longer than maxQuickFailure, the next node has lateRetryTimeout to begin its response. An outage of the
-	// bucket is as slow on every node, and the client should not wait for it twice.
+	// After a 503 that took longer than maxQuickFailure, the next node has lateRetryTimeout to begin its response. An
+	// outage of the bucket is as slow on every node, and the client should not wait for it twice.
 	maxQuickFailure  = 2 * time.Second
 	lateRetryTimeout = 500 * time.Millisecond
 )
 
-// hedgedCall holds the attempts of one call of Run. The first attempt that has a chunk is the winner, and provides all chunks.
+// hedgedCall holds the attempts of one call of Run. The first attempt that has a chunk is the winner, and provides all
+// chunks.
 type hedgedCall struct {
 	service   *Service
 	query     Query
@@ -45,7 +46,8 @@ type hedgedCall struct {
 	firstFailure *nodeFailure
 }
 
-// nodeFailure may be particular to its node, as when that can be called but reaches no replica. Only another node can tell.
+// nodeFailure may be particular to its node, as when that can be called but reaches no replica. Only another node can
+// tell.
 type nodeFailure struct {
 	node   model.Peer
 	err    error
@@ -130,7 +132,8 @@ func (c *hedgedCall) runAttempt(ctx context.Context, targetIndex int) (last Chun
 		return last, nil
 	}
 	c.mutex.Lock()
-	isFirstFailure := c.firstFailure == nil && err != nil && !c.isRetryable(err) && status.GetCode(err) == status.Unavailable
+	isFirstFailure := c.firstFailure == nil && err != nil && !c.isRetryable(err) &&
+		status.GetCode(err) == status.Unavailable
 	if isFirstFailure {
 		c.firstFailure = &nodeFailure{*target, err, time.Since(c.startTime) > maxQuickFailure}
 	}

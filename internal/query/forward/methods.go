@@ -20,7 +20,8 @@ type runRequest struct {
 	AttemptID     uint64       `cbor:"5,keyasint"`
 }
 
-// runReply has the last chunk or the error of the query. An error of the call itself means that another node should be asked.
+// runReply has the last chunk or the error of the query. An error of the call itself means that another node should be
+// asked.
 type runReply struct {
 	Last       Chunk         `cbor:"1,keyasint"`
 	ErrorCode  status.Code   `cbor:"2,keyasint,omitempty"`
@@ -43,7 +44,8 @@ func (s *Service) RegisterMethods(server *transport.Server) {
 
 func (s *Service) handleRun(ctx context.Context, request runRequest) (runReply, error) {
 	if !request.Query.Class.IsValid() {
-		return runReply{}, status.Errorf(status.InvalidArgument, "the query has the unknown class %d", uint8(request.Query.Class))
+		return runReply{}, status.Errorf(status.InvalidArgument, "the query has the unknown class %d",
+			uint8(request.Query.Class))
 	}
 	s.servedCount.Add(1)
 	defer s.servedCount.Add(-1)
@@ -71,8 +73,8 @@ func (s *Service) handleRun(ctx context.Context, request runRequest) (runReply, 
 	return reply, nil
 }
 
-// WaitUntilIdle returns when this node runs no query of another node, or ctx ends. A node that stops calls it, since no other node
-// can complete a response that has begun.
+// WaitUntilIdle returns when this node runs no query of another node, or ctx ends. A node that stops calls it, since no
+// other node can complete a response that has begun.
 func (s *Service) WaitUntilIdle(ctx context.Context) {
 	const pollInterval = 20 * time.Millisecond
 	for s.servedCount.Load() > 0 && wait.Sleep(ctx, pollInterval) {

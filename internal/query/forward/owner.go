@@ -16,11 +16,12 @@ import (
 )
 
 const (
-	// maxQueueBytes bounds the waiting requests of one tenant and class, of which each counts requestBytes and its form. They
-	// hold the memory and the handlers of connections that other tenants' tasks need too.
+	// maxQueueBytes bounds the waiting requests of one tenant and class, of which each counts requestBytes and its
+	// form. They hold the memory and the handlers of connections that other tenants' tasks need too.
 	maxQueueBytes = 4 << 20
 	requestBytes  = 2 << 10
-	// maxSharedChunkDelay is how long a client may delay a chunk after another client of the same execution has taken it.
+	// maxSharedChunkDelay is how long a client may delay a chunk after another client of the same execution has taken
+	// it.
 	maxSharedChunkDelay = 5 * time.Second
 )
 
@@ -41,8 +42,8 @@ type Executor func(context.Context, Execution) (Chunk, error)
 
 // owner passes queries through the gate, and runs equal ones that wait there together only once.
 //
-// A request never joins an execution that has started. Every read of an execution therefore follows the arrival of all its
-// requests, and each of them sees all lines that were acknowledged before it began.
+// A request never joins an execution that has started. Every read of an execution therefore follows the arrival of all
+// its requests, and each of them sees all lines that were acknowledged before it began.
 type owner struct {
 	gate        *admission.Gate
 	execute     atomic.Pointer[Executor]
@@ -73,7 +74,8 @@ type execution struct {
 	err      error
 }
 
-// request is one call of submit. Its goroutine takes each chunk from deliveries, and so is the only one that writes to its client.
+// request is one call of submit. Its goroutine takes each chunk from deliveries, and so is the only one that writes to
+// its client.
 type request struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc

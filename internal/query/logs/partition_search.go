@@ -20,7 +20,8 @@ const (
 // RegisterPartitionTasks makes server run the partition tasks of log queries.
 func (s *Service) RegisterPartitionTasks(server *transport.Server) {
 	plan.HandlePartitionTasks(s.coordinator, server, partitionProcedure,
-		func(ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, parameters scanParameters) (collection, error) {
+		func(ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, parameters scanParameters,
+		) (collection, error) {
 			records := &logQuery{service: s, query: query, tracker: tracker}
 			collected, err := records.newSearch(parameters).collectFirst(ctx)
 			if err != nil {
@@ -30,14 +31,16 @@ func (s *Service) RegisterPartitionTasks(server *transport.Server) {
 		})
 }
 
-// findInFirstWindow is findFirst by partition tasks, for the first window of objects. It also returns the rest of bounds, which is
-// all of it if the query needs a listing.
+// findInFirstWindow is findFirst by partition tasks, for the first window of objects. It also returns the rest of
+// bounds, which is all of it if the query needs a listing.
 //
-// It serves a backward search with a filter. The records have the newest entries, so their result bounds the objects to list.
-// Ties and resent levels need the records again, and a query without a filter surveys them first.
-func (l *logQuery) findInFirstWindow(ctx context.Context, bounds wire.Cell, limit int, maxBytes int64) ([]*candidate, wire.Cell, error) {
+// It serves a backward search with a filter. The records have the newest entries, so their result bounds the objects to
+// list. Ties and resent levels need the records again, and a query without a filter surveys them first.
+func (l *logQuery) findInFirstWindow(ctx context.Context, bounds wire.Cell, limit int, maxBytes int64,
+) ([]*candidate, wire.Cell, error) {
 	isFirstSearch := !l.hasSearched && l.tracker == nil && !bounds.TimeRange.IsEmpty()
-	if l.hasSearched = true; !isFirstSearch || l.direction != Backward || l.keepsAllEntries || l.unfiltered != nil || l.arrivals != nil {
+	l.hasSearched = true
+	if !isFirstSearch || l.direction != Backward || l.keepsAllEntries || l.unfiltered != nil || l.arrivals != nil {
 		return nil, bounds, nil
 	}
 	scan := l.query.NewPartitionScan(bounds.TimeRange)
@@ -59,7 +62,8 @@ func (l *logQuery) findInFirstWindow(ctx context.Context, bounds wire.Cell, limi
 	window := wire.Cell{Keys: bounds.Keys, TimeRange: bounds.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)}
 	found := records.collector.collection
 	isOutside := func(entry *candidate) bool { return !window.TimeRange.Contains(entry.Entry.Timestamp) }
-	if found.Candidates = slices.DeleteFunc(found.Candidates, isOutside); found.FirstDiscarded != nil && isOutside(found.FirstDiscarded) {
+	found.Candidates = slices.DeleteFunc(found.Candidates, isOutside)
+	if found.FirstDiscarded != nil && isOutside(found.FirstDiscarded) {
 		found.FirstDiscarded = nil
 	}
 	s := l.newSearch(l.newScanParameters(window, limit))
@@ -89,13 +93,14 @@ func (s *search) collectFromPartitions(ctx context.Context, scan *plan.Partition
 		parameters.Limit, parameters.Cutoff = quota, s.collector.cutoff
 		// ends holds the last position of each partition that has filled its quota.
 		ends := map[int]position{}
-		err := plan.ScatterToPartitions(ctx, scan, partitionProcedure, pending, parameters, func(index int, result *collection) error {
-			if len(result.Candidates) >= quota && quota < s.collector.Limit {
-				ends[index], result.FirstDiscarded = result.Candidates[quota-1].getPosition(), nil
-			}
-			s.collector.merge(*result)
-			return s.reserveResult()
-		})
+		err := plan.ScatterToPartitions(ctx, scan, partitionProcedure, pending, parameters,
+			func(index int, result *collection) error {
+				if len(result.Candidates) >= quota && quota < s.collector.Limit {
+					ends[index], result.FirstDiscarded = result.Candidates[quota-1].getPosition(), nil
+				}
+				s.collector.merge(*result)
+				return s.reserveResult()
+			})
 		if s.collector.compact(); err != nil {
 			return err
 		}

@@ -21,10 +21,10 @@ import (
 	"ringlog/internal/version"
 )
 
-// A partition task replaces the listing of a partition and the first scan of its records. A replica lists a quorum, scans the
-// records as their coordinator, and returns the result with the rest of the listing. The query's coordinator thus makes one call
-// for each partition instead of three, and never sees a record. It reads the manifest after all tasks, as it does after a
-// listing, so a record that is published meanwhile is still found (T3).
+// A partition task replaces the listing of a partition and the first scan of its records. A replica lists a quorum,
+// scans the records as their coordinator, and returns the result with the rest of the listing. The query's coordinator
+// thus makes one call for each partition instead of three, and never sees a record. It reads the manifest after all
+// tasks, as it does after a listing, so a record that is published meanwhile is still found (T3).
 
 // PartitionTasksFeature covers the procedures of partition tasks.
 var PartitionTasksFeature = version.Feature{Name: "partition tasks", Version: 3}
@@ -34,8 +34,10 @@ const maxPartitionListings = 3
 
 // PartitionLister divides a listing among nodes. *quorum.Client implements it.
 type PartitionLister interface {
-	ListPartition(ctx context.Context, request quorum.PartitionRequest, maxRecords int) ([]quorum.ListedRecord, quorum.PartitionSummary, error)
-	CombineSummaries(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange, summaries []quorum.PartitionSummary,
+	ListPartition(ctx context.Context, request quorum.PartitionRequest, maxRecords int,
+	) ([]quorum.ListedRecord, quorum.PartitionSummary, error)
+	CombineSummaries(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange,
+		summaries []quorum.PartitionSummary,
 	) (quorum.Listing, error)
 }
 
@@ -68,7 +70,8 @@ type PartitionScan struct {
 func (q *Query) NewPartitionScan(timeRange model.TimeRange) *PartitionScan {
 	config := &q.coordinator.config
 	current := config.Rings.Current()
-	if config.UsesPartitionTasks == nil || q.isHeavy() || q.view != nil || current == nil || !quorum.CanDivideListing(current, q.tenant) {
+	if config.UsesPartitionTasks == nil || q.isHeavy() || q.view != nil || current == nil ||
+		!quorum.CanDivideListing(current, q.tenant) {
 		return nil
 	}
 	partitions := current.GetReadSet(q.tenant)
@@ -77,21 +80,26 @@ func (q *Query) NewPartitionScan(timeRange model.TimeRange) *PartitionScan {
 	}
 	return &PartitionScan{
 		query: q, ring: current, timeRange: timeRange, partitions: partitions,
-		summaries: make([]quorum.PartitionSummary, len(partitions)), statistics: make([]wire.Statistics, len(partitions)),
+		summaries:  make([]quorum.PartitionSummary, len(partitions)),
+		statistics: make([]wire.Statistics, len(partitions)),
 	}
 }
 
 // CountPartitions returns the number of partitions, which ScatterToPartitions names by their indexes.
 func (s *PartitionScan) CountPartitions() int { return len(s.partitions) }
 
-// ScatterToPartitions runs procedure on the records of each indexed partition, and calls collect with its result, never concurrently.
-// A further task for a partition lists it again, and so must scan all that the query needs of it, and not continue the first.
-func ScatterToPartitions[Parameters, Result any](ctx context.Context, scan *PartitionScan, procedure wire.Procedure[Parameters, Result],
+// ScatterToPartitions runs procedure on the records of each indexed partition, and calls collect with its result, never
+// concurrently. A further task for a partition lists it again, and so must scan all that the query needs of it, and not
+// continue the first.
+func ScatterToPartitions[Parameters, Result any](ctx context.Context, scan *PartitionScan,
+	procedure wire.Procedure[Parameters, Result],
 	indexes []int, parameters Parameters, collect func(index int, result *Result) error,
 ) error {
 	query, router := scan.query, scan.query.newRouter()
 	request := partitionRequest[Parameters]{
-		Listing:    quorum.PartitionRequest{RingVersion: scan.ring.Version, Tenant: query.tenant, TimeRange: scan.timeRange},
+		Listing: quorum.PartitionRequest{
+			RingVersion: scan.ring.Version, Tenant: query.tenant, TimeRange: scan.timeRange,
+		},
 		QueryBytes: query.compiledBytes, Parameters: parameters, Priority: query.priority,
 	}
 	for _, deletion := range query.deletions {
@@ -107,7 +115,8 @@ func ScatterToPartitions[Parameters, Result any](ctx context.Context, scan *Part
 		group.Go(func() error {
 			own := request
 			own.Listing.Partition = scan.partitions[index].ID
-			response, err := query.callPartition(ctx, router, &scan.partitions[index], procedure.GetMethod(), own, &durations)
+			response, err := query.callPartition(ctx, router, &scan.partitions[index], procedure.GetMethod(), own,
+				&durations)
 			if err != nil {
 				return err
 			}
@@ -125,9 +134,10 @@ func ScatterToPartitions[Parameters, Result any](ctx context.Context, scan *Part
 	return group.Wait()
 }
 
-// callPartition calls the first healthy replica of partition, which has its records in the page cache, and hedges to the next.
-func (q *Query) callPartition(ctx context.Context, router *router, partition *ring.Partition, method transport.Method, request any,
-	durations *durationEstimate,
+// callPartition calls the first healthy replica of partition, which has its records in the page cache, and hedges to
+// the next.
+func (q *Query) callPartition(ctx context.Context, router *router, partition *ring.Partition, method transport.Method,
+	request any, durations *durationEstimate,
 ) ([]byte, error) {
 	encoded, err := wire.Encode(request)
 	if err != nil {
@@ -151,10 +161,12 @@ func (q *Query) callPartition(ctx context.Context, router *router, partition *ri
 	})
 }
 
-// TrackRemainingSources is TrackLeadingSources without the records that scanPartitions has covered, and without the objects that
-// isNeeded then rejects. The tracker therefore serves only the search that has the results of scanPartitions.
+// TrackRemainingSources is TrackLeadingSources without the records that scanPartitions has covered, and without the
+// objects that isNeeded then rejects. The tracker therefore serves only the search that has the results of
+// scanPartitions.
 //
-// If scanPartitions fails, the tracker has the records. A listing has the better errors, and waits for memory and new rings.
+// If scanPartitions fails, the tracker has the records. A listing has the better errors, and waits for memory and new
+// rings.
 func (s *PartitionScan) TrackRemainingSources(ctx context.Context, scope wire.Cell, limit catalog.ListLimit,
 	scanPartitions func(context.Context) error, isNeeded func(*catalog.Object) bool,
 ) (*snapshot.Tracker, error) {
@@ -167,7 +179,8 @@ func (s *PartitionScan) TrackRemainingSources(ctx context.Context, scope wire.Ce
 		}
 		isFirstListing = false
 		if err = scanPartitions(ctx); err == nil {
-			listing, err = query.coordinator.config.PartitionLister.CombineSummaries(ctx, s.ring, query.tenant, s.timeRange, s.summaries)
+			listing, err = query.coordinator.config.PartitionLister.CombineSummaries(ctx, s.ring, query.tenant,
+				s.timeRange, s.summaries)
 		}
 		if err != nil {
 			query.coordinator.partitionScans.WithLabelValues("failed").Inc()
@@ -186,12 +199,14 @@ func (s *PartitionScan) TrackRemainingSources(ctx context.Context, scope wire.Ce
 	return query.trackWithCurrentDeletions(ctx, request)
 }
 
-// PartitionHandler computes the result of a partition task from the records of tracker, as their coordinator. It may be called again.
-type PartitionHandler[Parameters, Result any] func(ctx context.Context, query *Query, tracker *snapshot.Tracker, parameters Parameters) (Result, error)
+// PartitionHandler computes the result of a partition task from the records of tracker, as their coordinator. It may be
+// called again.
+type PartitionHandler[Parameters, Result any] func(ctx context.Context, query *Query, tracker *snapshot.Tracker,
+	parameters Parameters) (Result, error)
 
 // HandlePartitionTasks serves procedure on server.
-func HandlePartitionTasks[Parameters, Result any](c *Coordinator, server *transport.Server, procedure wire.Procedure[Parameters, Result],
-	handle PartitionHandler[Parameters, Result],
+func HandlePartitionTasks[Parameters, Result any](c *Coordinator, server *transport.Server,
+	procedure wire.Procedure[Parameters, Result], handle PartitionHandler[Parameters, Result],
 ) {
 	server.Handle(procedure.GetMethod(), func(ctx context.Context, encoded []byte) (_ []byte, err error) {
 		defer recovery.RecoverTo(&err)
@@ -201,24 +216,28 @@ func HandlePartitionTasks[Parameters, Result any](c *Coordinator, server *transp
 		}
 		// The caller holds memory of these classes, so the task never waits for them. It fails instead.
 		manager, tenant := c.config.Memory, request.Listing.Tenant
-		result, lists := manager.NewReservation(memory.LogResult, tenant), manager.NewReservation(memory.Listing, tenant)
+		result := manager.NewReservation(memory.LogResult, tenant)
+		lists := manager.NewReservation(memory.Listing, tenant)
 		defer result.Release()
 		defer lists.Release()
 		for listingCount := 1; ; listingCount++ {
 			var reply partitionReply[Result]
 			var records []quorum.ListedRecord
 			maxRecords := int(manager.GetMaxBytes(memory.Listing) / listedRecordBytes)
-			if records, reply.Summary, err = c.config.PartitionLister.ListPartition(ctx, request.Listing, maxRecords); err != nil {
+			records, reply.Summary, err = c.config.PartitionLister.ListPartition(ctx, request.Listing, maxRecords)
+			if err != nil {
 				return nil, err
 			}
 			if !lists.TryGrow(int64(len(records)) * listedRecordBytes) {
-				return nil, status.Errorf(status.RateLimited, "the node has no memory for a list of %d records", len(records))
+				return nil, status.Errorf(status.RateLimited, "the node has no memory for a list of %d records",
+					len(records))
 			}
 			query := &Query{
-				coordinator: c, tenant: tenant, deletions: request.Deletions, compiledBytes: request.QueryBytes, priority: request.Priority,
-				startTime: time.Now(), result: result,
+				coordinator: c, tenant: tenant, deletions: request.Deletions, compiledBytes: request.QueryBytes,
+				priority: request.Priority, startTime: time.Now(), result: result,
 			}
-			reply.Result, err = handle(ctx, query, c.snapshots.NewRecordTracker(request.Listing.TimeRange, records), request.Parameters)
+			reply.Result, err = handle(ctx, query, c.snapshots.NewRecordTracker(request.Listing.TimeRange, records),
+				request.Parameters)
 			manager.AddUnreservedBytes(-query.overcommitBytes)
 			if err == nil {
 				reply.Statistics = query.getStatistics()
