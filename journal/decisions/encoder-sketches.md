@@ -22,7 +22,7 @@ The phrase filter gains a factor of 20, and the list by service one of 1.5 to 2.
 The encoder's main gain is the first search, which these means hide. No sketch helps the common text or the two counts.
 
 `BenchmarkManyObjects` has 45,000 small objects on 20 nodes. An absent word takes 0.29 CPU seconds, or 6.4 µs an object: 1.9 in the worker's cache and sketches, 1.5 in messages, and the rest in the
-coordinator's listing and the garbage collector. That is four times the limit, and two thirds of it would go with lists of objects that workers keep.
+coordinator's listing and the garbage collector. That is four times the limit. The messages and the listing need work in the coordinator, not in the sketches.
 
 **Encoding** (`BenchmarkSearchPrefix`, lines of 1.5 KB) took 7.8, 7.1 and 7.2 µs a line without sketches, and 8.7, 7.6 and 7.7 with them: **0.5 to 1 µs**, most of it for phrases. The sketches have 8.5 bytes a line, and the rest of
 the prefix 21, beside 221 stored. They are built during the verification of a block, which has just decoded its texts.
@@ -44,5 +44,7 @@ the prefix 21, beside 221 stored. They are built during the verification of a bl
 
 After a restart, and for labels, searches still build sketches. A counter for each block became a random choice of one search in four, which has the same mean and no state. It needs only the frames that a
 sketch reads to be cached, where all were required before. Such a sketch has no phrase filter, which needs the rebuilt lines. Recent objects leave an incident's range within 15 minutes.
+
+**A first filtered count stays at 65 ns a line**, or 260 µs a block. Its profile is flat: a third narrows the tree to the paths of a match, a fifth finds the rows, a fifth decodes the heads, and a sixth parses the directory.
 
 **Not done.** A fifth of the absent trace IDs pass the sketch of access lines. The cause was not examined.
