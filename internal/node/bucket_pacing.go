@@ -11,12 +11,12 @@ import (
 
 const probesPerPacingInterval = 4
 
-// paceBucketTraffic keeps the bucket's traffic from filling the queue of the node's link, until ctx ends.
+// paceBucketTraffic keeps the bucket's traffic and bursts from filling the queue of the node's link, until ctx ends.
 func (s *services) paceBucketTraffic(ctx context.Context) error {
 	detector, pacer := peer.QueueDetector{SendProbe: s.sendLoadProbe}, &s.bucket.Pacer
 	for ctx.Err() == nil {
 		start := time.Now()
-		if pacer.IsActive() {
+		if pacer.IsActive() || s.distributor.HasBursts() {
 			neighbors := listNeighbors(s.rings.Current(), s.identity.ID)
 			for range probesPerPacingInterval {
 				detector.ProbeNext(neighbors)
@@ -25,7 +25,11 @@ func (s *services) paceBucketTraffic(ctx context.Context) error {
 		} else {
 			wait.Sleep(ctx, bucket.PacingInterval)
 		}
-		pacer.UpdateRates(time.Since(start), detector.TakeVerdict(), s.server.TakeWriteBytes())
+		delay, isCongested := detector.TakeVerdict()
+		if isCongested {
+			s.distributor.ReportLinkDelay(delay, s.loadMonitor.GetPeerIODelay())
+		}
+		pacer.UpdateRates(time.Since(start), isCongested, s.server.TakeWriteBytes())
 	}
 	return nil
 }

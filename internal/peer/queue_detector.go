@@ -75,11 +75,14 @@ func (d *QueueDetector) addSample(state *neighborDelay, roundTrip time.Duration)
 	d.sampleCount++
 }
 
-// TakeVerdict reports whether all replies since its last call were delayed.
-func (d *QueueDetector) TakeVerdict() (isCongested bool) {
+// TakeVerdict reports whether all replies since its last call were delayed, and if so their least delay.
+func (d *QueueDetector) TakeVerdict() (delay time.Duration, isCongested bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	isCongested = d.sampleCount >= minDelaySampleCount && d.leastDelay > maxLinkQueueDelay
 	d.sampleCount = 0
-	return isCongested
+	if !isCongested {
+		return 0, false
+	}
+	return d.leastDelay, true
 }

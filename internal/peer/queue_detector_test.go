@@ -32,7 +32,8 @@ func TestQueueDetectorNeedsADelayOfEveryProbe(t *testing.T) {
 					detector.ProbeNext(neighbors)
 					time.Sleep(100 * time.Millisecond)
 				}
-				return detector.TakeVerdict()
+				_, isCongested := detector.TakeVerdict()
+				return isCongested
 			}
 			runInterval()
 			if delays = c.delays; runInterval() != c.isCongested {

@@ -120,14 +120,14 @@ func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	w.grantWaiters()
 }
 
-// ReportLinkCongestion shrinks the limit by a quarter, from at most its initial size. The queue of a link overflows before the latency
+// ReportLinkCongestion shrinks the limit by a quarter, after it has removed any unused growth. The queue of a link overflows before the latency
 // of pushes reaches the target, and the lost packets delay all tenants by retransmission timeouts.
 func (w *Window) ReportLinkCongestion() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.linkReportTime = time.Now()
 	w.congestionTime = w.linkReportTime
-	w.limitBytes = max(min(w.limitBytes, w.minBytes)*3/4, min(minYieldBytes, w.minBytes))
+	w.limitBytes = max(min(w.limitBytes, max(w.heldBytes, w.minBytes))*3/4, min(minYieldBytes, w.minBytes))
 }
 
 // IsInUse reports whether a push is in progress, or has been recently.
