@@ -48,8 +48,8 @@ func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, ten
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
 			Body: s.newUploadReader(writer, request.Body), Batching: batching,
-			IsPrefetched: httpserver.IsBodyPrefetched(request), CloseConnection: func() { httpserver.CloseAfterResponse(writer, request) },
-			Mapping: mapping})
+			IsPrefetched: httpserver.IsBodyPrefetched(request),
+			Mapping:      mapping})
 	}
 	err = s.makeRetryable(request, err)
 	if code := status.GetCode(err); err != nil {

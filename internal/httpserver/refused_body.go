@@ -98,24 +98,9 @@ func (c *connection) restoreBuffer() {
 	}
 }
 
-// findConnectionAmongSmallBuffers returns the connection of request if it uses HTTP/1, and a new one would start with smallBufferBytes.
-func findConnectionAmongSmallBuffers(request *http.Request) *connection {
-	current, isTracked := request.Context().Value(connectionKey{}).(*connection)
-	if !isTracked || request.ProtoMajor != 1 || current.listener.refusedBodies.defaultBufferBytes.Load() == 0 {
-		return nil
-	}
-	return current
-}
-
 // IsBodyPrefetched reports whether the kernel accepts the unread body of request, although it would not on a new connection.
 func IsBodyPrefetched(request *http.Request) bool {
-	current := findConnectionAmongSmallBuffers(request)
-	return current != nil && current.defaultBufferBytes.Load() == 0
-}
-
-// CloseAfterResponse makes the client of request send its next one on a new connection, if that would start with smallBufferBytes.
-func CloseAfterResponse(writer http.ResponseWriter, request *http.Request) {
-	if findConnectionAmongSmallBuffers(request) != nil {
-		writer.Header().Set("Connection", "close")
-	}
+	current, isTracked := request.Context().Value(connectionKey{}).(*connection)
+	return isTracked && request.ProtoMajor == 1 &&
+		current.listener.refusedBodies.defaultBufferBytes.Load() > 0 && current.defaultBufferBytes.Load() == 0
 }

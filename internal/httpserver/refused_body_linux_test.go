@@ -33,9 +33,6 @@ func startRefusingServer(t *testing.T, certificateFile string) (address string, 
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		result := uploadResult{connection: request.Context().Value(connectionKey{}).(*connection)}
 		result.isPrefetched = IsBodyPrefetched(request)
-		if request.URL.RawQuery == "close" {
-			CloseAfterResponse(writer, request)
-		}
 		if request.URL.Path == "/accept" {
 			_, _ = io.Copy(io.Discard, request.Body)
 		} else {
@@ -118,7 +115,7 @@ func TestSmallReceiveBufferGrowsForAnAcceptedBody(t *testing.T) {
 		response.Body.Close()
 		return (<-results).bufferBytes
 	}
-	defaultBytes := upload("/accept?close", 1)
+	defaultBytes := upload("/accept", 1)
 	checkRefusal := func() {
 		t.Helper()
 		// The kernel enlarges a buffer that the packets of one window do not fit.
@@ -135,8 +132,6 @@ func TestSmallReceiveBufferGrowsForAnAcceptedBody(t *testing.T) {
 	if actual := upload("/accept", 32<<20); actual <= defaultBytes {
 		t.Errorf("expected the buffer to grow beyond %d bytes, actual %d", defaultBytes, actual)
 	}
-	upload("/accept?close", 1)
-	checkRefusal()
 }
 
 func TestOnlyAReusedConnectionIsPrefetchedAmongSmallBuffers(t *testing.T) {

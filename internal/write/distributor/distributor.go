@@ -159,9 +159,6 @@ type Request struct {
 	Body          io.Reader
 	// IsPrefetched is that of admission.WindowRequest.
 	IsPrefetched bool
-	// CloseConnection, unless it is nil, is called if the tenant's next push is likely to be refused. The body of that one would cross
-	// the link in vain on a connection whose receive window this push has opened.
-	CloseConnection func()
 	// Batching is the result of WaitForBatch.
 	Batching quorum.Batching
 }
@@ -191,9 +188,6 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	finishUpload, isAdmitted := d.selectWindow(burst).AdmitUpload(upload)
 	if !isAdmitted {
 		return push.Rejection{}, d.refuseOverload(j, burst)
-	}
-	if request.CloseConnection != nil && d.isSheddable(j) {
-		request.CloseConnection()
 	}
 	body := d.newPushBody(request)
 	defer body.release()
