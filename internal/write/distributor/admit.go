@@ -199,7 +199,7 @@ const (
 	// is spread over time before any push is refused.
 	maxLinkDelay = 30 * time.Millisecond
 	// Below minPeerDelay, only this node is slow. That is mostly a brief lack of CPU time, which should refuse no burst that fits.
-	minPeerDelay = 12 * time.Millisecond
+	minPeerDelay = 24 * time.Millisecond
 )
 
 // HasBursts reports whether the node has recently had pushes of a bursting tenant, so that ReportLinkDelay has an effect.
