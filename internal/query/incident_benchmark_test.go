@@ -167,7 +167,7 @@ func BenchmarkColdTraceSearch(b *testing.B) {
 			})
 		}
 		joinTime, random := time.Since(startTime), rand.New(rand.NewPCG(1, 1))
-		for _, kind := range []string{"absent", "present"} {
+		for _, kind := range []string{"absent", "present", "absent-count"} {
 			b.Run([]string{"without-sketches/", "with-sketches/"}[index]+kind, func(b *testing.B) {
 				var total wire.Statistics
 				for b.Loop() {
@@ -176,7 +176,12 @@ func BenchmarkColdTraceSearch(b *testing.B) {
 					if kind == "present" {
 						filter = workload.NewTraceFilter(c.drawLine(random, workload.Line.HasTraceID)).LogQL
 					}
-					total.Add(mustSucceed(c.queriers[0].Logs.QueryLogs(b.Context(), newLogRequest(`{service_name=~".+"} `+filter, logs.Backward, 1000))).Statistics)
+					text := `{service_name=~".+"} ` + filter
+					if kind == "absent-count" {
+						total.Add(mustSucceed(c.queriers[0].Metrics.QueryMetric(b.Context(), newInstantRequest(`sum(count_over_time(`+text+`[1h]))`))).Statistics)
+					} else {
+						total.Add(mustSucceed(c.queriers[0].Logs.QueryLogs(b.Context(), newLogRequest(text, logs.Backward, 1000))).Statistics)
+					}
 				}
 				b.ReportMetric(float64(total.BucketRequests)/float64(b.N), "GETs/op")
 				b.ReportMetric(float64(total.BucketBytes)/float64(b.N), "GET-B/op")
