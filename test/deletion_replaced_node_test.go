@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
+	"ringlog/internal/tenant"
 )
 
 func TestRemovedNodeErasesItsDiskBeforeARequestIsProcessed(t *testing.T) {
@@ -51,12 +53,12 @@ func TestReplacedNodeErasesItsWALWhenItReturns(t *testing.T) {
 	pushLines(secretText)
 	replaced.Kill()
 	client.requestDeletion(secretLineQuery)
-	for _, tenant := range tenants {
-		cluster.runAdmin(t, "tenant", "delete", tenant, "--confirm").requireExit(0)
+	for _, tenantID := range tenants {
+		cluster.runAdmin(t, "tenant", "delete", tenantID, "--confirm").requireExit(0)
 	}
-	for _, tenant := range append(tenants, "acme") {
+	for _, tenantID := range append(tenants, "acme") {
 		pushLines()
-		cluster.waitUntilProcessed(t, tenant)
+		cluster.waitUntilProcessed(t, tenantID)
 	}
 	requireEqual(t, []string{"wal"}, cluster.findStoredText(t, secretText))
 
@@ -65,4 +67,38 @@ func TestReplacedNodeErasesItsWALWhenItReturns(t *testing.T) {
 	// The node may have flushed its old records first.
 	waitUntil(t, "the text is removed without a command", func() bool { return cluster.findStoredText(t, secretText) == nil })
 	requireEqual(t, slices.Sorted(slices.Values(keptLines)), slices.Sorted(slices.Values(client.queryLines(`{app="shop"}`))))
+}
+
+// The ring cannot show such a disk if its node has meanwhile run on an empty one, or if it is a snapshot.
+func TestDiskThatReturnsAfterTheQueryWasErasedBringsBackNoDeletedLine(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{
+		NodeCount: 4, ServeArguments: []string{"--flush-interval=1h", "--dead-node-timeout=3s"},
+	})
+	replaced, tenantID, tenantCount := cluster.Nodes[3], "", 0
+	// A small tenant writes to one partition, which may not have the node.
+	waitUntil(t, "the node has the text", func() bool {
+		tenantID, tenantCount = fmt.Sprint("tenant-", tenantCount), tenantCount+1
+		cluster.getClient(t, 0, tenantID).push(newStream(labels{"app": "shop"}, baseTime, secretText, "kept "+tenantID+"."))
+		return hasTextInWAL(t, replaced, "kept "+tenantID+".")
+	})
+	client := cluster.getClient(t, 0, tenantID)
+	cluster.runAdmin(t, "tenant", "set", tenantID, "delete_request_cancel_period=1ms").requireExit(0)
+	replaced.Kill()
+	client.requestDeletion(secretLineQuery)
+	cluster.waitUntilProcessed(t, tenantID)
+
+	store, err := bucket.Open(bucket.Config{URL: cluster.BucketURL, CredentialsFile: cluster.CredentialsFile})
+	requireNoError(t, err)
+	registry := tenant.NewRegistry(store)
+	for _, sweepTime := range []time.Time{time.Now(), time.Now().Add(25 * time.Hour)} {
+		requireNoError(t, registry.Refresh(t.Context()))
+		requireNoError(t, registry.EraseQueries(t.Context(), tenantID, registry.GetLifecycle(tenantID), sweepTime))
+	}
+	requireEqual(t, "", registry.GetLifecycle(tenantID).DeleteRequests[0].Query)
+
+	restartProcesses(t, replaced)
+	waitUntil(t, "the node has erased its WAL", func() bool { return !hasTextInWAL(t, replaced, secretText) })
+	cluster.compact(t, 3)
+	requireEqual(t, []string{"kept " + tenantID + "."}, cluster.getClient(t, 3, tenantID).queryLines(`{app="shop"}`))
 }

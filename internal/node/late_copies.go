@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/tenant"
@@ -46,13 +47,39 @@ func (s *services) hideLateCopies(ctx context.Context, tenantIDs []string) {
 	}
 }
 
-// prepareRetiredRecords calls hideLateCopies for the tenants of which records may have an expired entry.
-func (s *services) prepareRetiredRecords(ctx context.Context, records []*replica.Record) {
+// prepareRetiredRecords calls hideLateCopies for the tenants of which records may have an expired entry. It returns
+// the records that may have deleted entries for which no filter is left.
+func (s *services) prepareRetiredRecords(
+	ctx context.Context, records []*replica.Record, readPayload func(*replica.Record) ([]byte, error),
+) (obsoleteIDs model.IDSet) {
 	sections := make([]model.Section, len(records))
 	for index, record := range records {
 		sections[index] = model.Section{Tenant: record.Tenant, TimeRange: record.TimeRange}
 	}
 	s.prepareOrphans(ctx, []model.Level0Object{{Sections: sections}})
+	for _, record := range records {
+		cleanSince := s.tenants.GetErasedQueryCleanTime(record.Tenant, record.TimeRange)
+		if cleanSince.IsZero() {
+			continue
+		}
+		// The upload deals with an unreadable record.
+		if payload, err := readPayload(record); err == nil && hasArrivedBefore(payload, cleanSince) {
+			obsoleteIDs.Add(record.ID)
+		}
+	}
+	if obsoleteIDs.Len() > 0 {
+		s.logger.Warn("dropped records of an old disk, which precede a processed delete request whose query is erased",
+			"record_count", obsoleteIDs.Len())
+	}
+	return obsoleteIDs
+}
+
+// hasArrivedBefore reports whether the first entry of the record payload has arrived before end.
+func hasArrivedBefore(payload []byte, end time.Time) bool {
+	options := block.ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true}
+	entries := block.Merge([]block.Source{block.NewRecordSource(payload)}, options)
+	defer entries.Close()
+	return entries.Next() && entries.Run().Entries[0].Arrival < end.UnixMicro()
 }
 
 // prepareOrphans calls hideLateCopies for the tenants of which objects may have an expired entry.

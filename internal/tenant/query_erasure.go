@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/version"
 )
 
@@ -90,6 +91,19 @@ func (r *Registry) EraseQueries(ctx context.Context, tenant string, swept Lifecy
 		}
 		return nil
 	})
+}
+
+// GetErasedQueryCleanTime returns, as last read, the latest DeleteRequest.CleanSince of the erased requests of tenant that
+// overlap timeRange, or the zero time. All nodes of the ring were serving a day after it. So an entry that has arrived
+// earlier is in the bucket, deleted, or declared lost, and a copy of it must not be stored.
+func (r *Registry) GetErasedQueryCleanTime(tenant string, timeRange model.TimeRange) (cleanSince time.Time) {
+	for _, request := range r.GetLifecycle(tenant).DeleteRequests {
+		isOverlapping := timeRange.Overlaps(model.TimeRange{Min: request.Start, Max: request.End})
+		if request.isErased() && isOverlapping && request.CleanSince.After(cleanSince) {
+			cleanSince = request.CleanSince
+		}
+	}
+	return cleanSince
 }
 
 // needsErasureFormat reports whether p has a member of QueryErasureFeature.

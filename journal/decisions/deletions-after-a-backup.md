@@ -20,6 +20,7 @@ The query hides and removes late copies. Their sources, and how the cluster know
 | Copy | Evidence |
 | --- | --- |
 | The disk of a node that missed the removal | The ring lists only serving nodes. It does not record whether a removed node had flushed, so each one counts |
+| A disk that the ring does not know, such as a snapshot | None. [Its node drops the records](../bugs/deletion/old-disk-after-an-erased-query.md) that an erased request may select |
 | An agent's resend, or a paused node's upload | None; a day must pass after the first clean sweep |
 | A backup | Each backup writes the start of its destination's oldest backup into the settings |
 

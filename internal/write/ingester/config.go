@@ -45,7 +45,9 @@ type Config struct {
 	// CheckNodeFault returns the node's local fault other than one of Disk, such as a wrong clock. It is optional.
 	CheckNodeFault func() error
 	// PrepareRetiredRecords precedes the upload of records whose partition the ring no longer lists. It is optional.
-	PrepareRetiredRecords func(ctx context.Context, records []*replica.Record)
+	// It returns the records that must count as published without an upload.
+	PrepareRetiredRecords func(ctx context.Context, records []*replica.Record,
+		readPayload func(*replica.Record) ([]byte, error)) model.IDSet
 	// PackStorage is required by Policy.PackAge.
 	PackStorage PackStorage
 	// Scheduler is as in quorum.Server.

@@ -127,7 +127,9 @@ func (p *partition) DeleteNotice(id model.ID) {
 func (p *partition) Flush(id model.ID, records []*replica.Record, done func(model.Level0Object, error)) {
 	i := p.ingester
 	runOperation(p, "flush", flushTimeout, func(ctx context.Context) (model.Level0Object, error) {
-		p.prepareRetiredRecords(ctx, records)
+		if err := p.prepareRetiredRecords(ctx, records); err != nil {
+			return model.Level0Object{}, err
+		}
 		reservation, err := i.config.Memory.Reserve(ctx, memory.Request{
 			Class: memory.Flush, Bytes: flush.EstimateMemory(records, i.config.Memory.GetGuaranteedBytes(memory.Flush)),
 		})
@@ -188,14 +190,18 @@ func (p *partition) ExpeditePublication(objects []model.Level0Object) {
 // PublishRecords has a timeout that no slow round reaches, because the flush that follows it would repeat the round's work.
 func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
 	runAction(p, "publish_records", flushTimeout, func(ctx context.Context) error {
-		p.prepareRetiredRecords(ctx, records)
+		if err := p.prepareRetiredRecords(ctx, records); err != nil {
+			return err
+		}
 		return p.announcePublication(ctx, p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent))
 	}, done)
 }
 
 func (p *partition) PublishSlice(records []*replica.Record, onUpload func(), done func(error)) {
 	runAction(p, "publish_slice", flushTimeout, func(ctx context.Context) error {
-		p.prepareRetiredRecords(ctx, records)
+		if err := p.prepareRetiredRecords(ctx, records); err != nil {
+			return err
+		}
 		err := p.ingester.config.Storage.PublishSlice(ctx, p.members.ID, records, func() { p.withLock(onUpload) })
 		return p.announcePublication(ctx, err)
 	}, done)

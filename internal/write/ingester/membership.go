@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -62,10 +63,17 @@ func (p *partition) announcePublication(ctx context.Context, publishError error)
 }
 
 // prepareRetiredRecords does nothing for a listed partition. The other replicas of a retired one have usually published records long ago.
-func (p *partition) prepareRetiredRecords(ctx context.Context, records []*replica.Record) {
-	if prepare := p.ingester.config.PrepareRetiredRecords; prepare != nil && !p.isListed() {
-		prepare(ctx, records)
+// Its error is a *replica.PublishedRecordsError, with which a flush drops records, and a round or a slice yields to one.
+func (p *partition) prepareRetiredRecords(ctx context.Context, records []*replica.Record) error {
+	prepare := p.ingester.config.PrepareRetiredRecords
+	if prepare == nil || p.isListed() {
+		return nil
 	}
+	readPayload := func(record *replica.Record) ([]byte, error) { return p.readPayload(record, nil) }
+	if ids := prepare(ctx, records, readPayload); ids.Len() > 0 {
+		return fmt.Errorf("%w: %w", replica.ErrNeedsLevel0, &replica.PublishedRecordsError{IDs: ids})
+	}
+	return nil
 }
 
 func (p *partition) isListed() bool {
