@@ -155,9 +155,9 @@ func TestFiltersOfDashboardVariablesReadNoMoreThanTheirPlainForms(t *testing.T) 
 		return fmt.Sprint(pipeline.Selector(), pipeline.Columns(), options.MetadataEquals, options.ParsedLabel != nil, options.LineFilter != nil)
 	}
 	for generated, plain := range map[string]string{
-		`{app=~"a", pod=~".*"} |~ ".*" |~ "(?i)" |= "" | user=~".*"`: `{app="a"}`,
-		`{app=~"(a\\.b)"} | trace=~"0123456789abcdef"`:               `{app="a.b"} | trace="0123456789abcdef"`,
-		`{app="a"} | json | trace=~"0123456789abcdef"`:               `{app="a"} | json | trace="0123456789abcdef"`,
+		`{app=~"a", pod=~"(?s).*"} |~ ".*" |~ "(?i)" |= "" | user=~"(?s:.*)"`: `{app="a"}`,
+		`{app=~"(a\\.b)"} | trace=~"0123456789abcdef"`:                        `{app="a.b"} | trace="0123456789abcdef"`,
+		`{app="a"} | json | trace=~"0123456789abcdef"`:                        `{app="a"} | json | trace="0123456789abcdef"`,
 	} {
 		if actual, expected := describe(generated), describe(plain); actual != expected {
 			t.Errorf("%s reads %s, expected %s", generated, actual, expected)

@@ -33,9 +33,6 @@ type Matcher struct {
 	literals []string
 }
 
-// anyValuePattern is what dashboards send for all values of a variable, so it also matches one with a line break.
-const anyValuePattern = ".*"
-
 // NewMatcher returns a matcher. A regular expression must match the whole label value.
 func NewMatcher(matchType MatchType, name, value string) (Matcher, error) {
 	matcher := Matcher{Type: matchType, Name: name, Value: value}
@@ -46,9 +43,6 @@ func NewMatcher(matchType MatchType, name, value string) (Matcher, error) {
 	if matcher.literals != nil {
 		slices.Sort(matcher.literals)
 		return matcher, nil
-	}
-	if value == anyValuePattern {
-		value = "(?s)" + value
 	}
 	pattern, err := textsearch.CompileAnchoredRegexp(value)
 	if err != nil {
@@ -78,8 +72,11 @@ func (m Matcher) GetLiterals() []string {
 	return m.literals
 }
 
-// MatchesEverything returns true only if every value satisfies m.
-func (m Matcher) MatchesEverything() bool { return m.Type == MatchRegexp && m.Value == anyValuePattern }
+// MatchesEverything returns true only if every value satisfies m. A plain .* rejects a value with a line break, and
+// stored delete requests and retention rules depend on that.
+func (m Matcher) MatchesEverything() bool {
+	return m.Type == MatchRegexp && (m.Value == "(?s).*" || m.Value == "(?s:.*)")
+}
 
 // Matches reports whether the label value satisfies m.
 func (m Matcher) Matches(value []byte) bool { return m.MatchesWithCheckpoints(value, nil) }

@@ -26,7 +26,7 @@ func TestMatcherRegexpSpansWholeValue(t *testing.T) {
 		expected       bool
 	}{
 		{"a|ab", "ab", true}, {"a.*?", "abc", true}, {"b", "abc", false}, {"a|b", "ab", false},
-		{".*", "", true}, {".+", "", false}, {".*", "a\nb", true}, {"a.*", "a\nb", false}, {`\Qa.`, "a.", true},
+		{".*", "", true}, {".+", "", false}, {".*", "a\nb", false}, {"(?s).*", "a\nb", true}, {"a.*", "a\nb", false}, {`\Qa.`, "a.", true},
 	} {
 		for matchType, expected := range map[MatchType]bool{MatchRegexp: test.expected, MatchNotRegexp: !test.expected} {
 			matcher, err := NewMatcher(matchType, "name", test.pattern)

@@ -20,7 +20,7 @@ All figures are CPU milliseconds of three nodes on two cores, the middle one of 
 | `\| id=~"…"` with 2; 1,900 | 49; timeout | 4; 66 | A sorted list (54; 108), and a prefilter for all of its values |
 | `id="a" or id="b"`, 1,200; 250 stages `id!="a"` | 11,800; 4,500 | 39; 93 | Adjacent terms become a list |
 | 1,900 numeric equalities; `ip()` in the line; in a label | Timeouts | 64; 388; 193 | A map; sorted ranges |
-| `{app=~"shop", pod=~".*"} \|~ ".*"` | 82 | 10 | It becomes `{app="shop"}` |
+| `{app=~"shop", pod=~".*"} \|~ ".*"` | 82 | 10 | It became `{app="shop"}`; now only with `(?s).*`, see below |
 | `label_replace` inside `sum` | 9,400 | 40 | Pooling, below |
 | `* 60`; `> 0`; `sum without`; `or vector(0)` inside `sum` | 12,900; 12,200; 3,900; 400 for memory | 64; 91; 11; 15 | Pooling |
 
@@ -53,7 +53,12 @@ Dropping the error would be fast, but would change a documented result.
 
 ## `=~".*"`
 
-It rejected a value with a line break, so it could not be omitted, and "All" in a dashboard lost the summaries and the roll-ups. It now matches every value. No other expression changed.
+It rejected a value with a line break, so it could not be omitted, and "All" in a dashboard lost the summaries and the roll-ups. 7f09cbd2 made it match every value.
+
+**That was reverted.** Delete requests and retention rules are stored as text, so the upgrade changed what they select. A processed `| json | stack=~".*"` would
+have hidden and then erased the entries with a multi-line `stack`, which its author had seen remain. A longer retention for `{pod!~".*"}` would have protected nothing.
+Workers also parse the text, so a mixed cluster would have added counts of both meanings. And `.*` differed from `(.*)` and from `.+|`.
+Only `(?s).*` and `(?s:.*)`, which always matched every value, are omitted now. The cost of a plain `.*` beside the equality was not measured again.
 
 ## Not done
 
