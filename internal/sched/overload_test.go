@@ -191,22 +191,31 @@ func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
 	// TestDeepOverloadOfASlowNodeEndsWithinThirtySeconds has the recovery from 3 times the capacity to a rate above the baseline.
 	for loadFactor, recoveryMultiple := range map[float64]int{1.5: 4, 2: 3, 3: 1} {
 		runOverloadModel(t, loadFactor/1.1, 1, func(t *testing.T, m *overloadModel) {
-			// The first period includes the drain of what was accepted before the limit.
-			first, second := m.runPeriod(admission.BurstFactor, 2*overloadTime), m.runPeriod(admission.BurstFactor, overloadTime)
+			// What was accepted before the limit is published in the second period.
+			first, drain := m.runPeriod(admission.BurstFactor, overloadTime), m.runPeriod(admission.BurstFactor, overloadTime)
+			last := m.runPeriod(admission.BurstFactor, overloadTime)
 			recovery, later := m.runPeriod(recoveryMultiple, 30*time.Second), m.runPeriod(recoveryMultiple, time.Minute)
-			for _, result := range []periodResult{first, second, recovery, later} {
+			for _, result := range []periodResult{first, drain, last, recovery, later} {
 				if result.quietRefusals > 0 || result.maxProbeTime > maxProbeTime {
 					t.Errorf("at %.1f times the capacity, a baseline was refused or a probe took over %s: %+v", loadFactor, maxProbeTime, result)
 				}
 			}
-			if second.burstRefusals == 0 || second.maxBacklog > first.maxBacklog/2 {
-				t.Errorf("at %.1f times the capacity, the backlog does not shrink: %+v, then %+v", loadFactor, first, second)
+			if last.burstRefusals == 0 || drain.maxBacklog > first.maxBacklog*11/10 || last.maxBacklog > first.maxBacklog/2 {
+				t.Errorf("at %.1f times the capacity, the backlog does not shrink: %+v, %+v, %+v", loadFactor, first, drain, last)
 			}
-			// Both rates are in multiples of the baseline, and exclude the quiet tenant.
-			capacity := (admission.BurstFactor+1)/loadFactor - 1
-			acceptedRate := admission.BurstFactor - float64(second.burstRefusals)/float64(overloadTime/modelPushInterval)
-			if acceptedRate < 0.8*capacity {
-				t.Errorf("at %.1f times the capacity, the accepted rate is %.1f, expected about %.1f", loadFactor, acceptedRate, capacity)
+			checkAcceptedRate := func(result periodResult, minShare float64) {
+				// Both rates are in multiples of the baseline, and exclude the quiet tenant.
+				capacity := (admission.BurstFactor+1)/loadFactor - 1
+				rate := admission.BurstFactor - float64(result.burstRefusals)/float64(overloadTime/modelPushInterval)
+				if rate < minShare*capacity {
+					t.Errorf("at %.1f times the capacity, the accepted rate is %.1f, expected about %.1f", loadFactor, rate, capacity)
+				}
+			}
+			checkAcceptedRate(last, 0.8)
+			if loadFactor < 3 {
+				checkAcceptedRate(drain, 0.8)
+			} else {
+				checkAcceptedRate(drain, 0.6) // The known issue "The backlog of a long overload drains slowly".
 			}
 			if later.burstRefusals > 0 {
 				t.Errorf("at %.1f times the capacity, the overload outlasts the burst by 30s: %+v", loadFactor, later)
