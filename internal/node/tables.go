@@ -16,12 +16,7 @@ const tableDivisor = 6
 
 func (s *services) newSelector() *placement.Selector {
 	return &placement.Selector{GetRing: s.rings.Current, Now: time.Now, IsResponsive: func(node model.Peer) bool {
-		isHealthy := s.client.IsHealthy(node)
-		if !isHealthy {
-			// A replaced node gets no calls, and the transport counts an unused peer as healthy.
-			s.client.Connect(node, transport.MethodClaimRows)
-		}
-		return isHealthy && !s.peers.GetLoad(node).IsOutlier
+		return s.client.IsHealthy(node) && !s.peers.GetLoad(node).IsOutlier
 	}}
 }
 

@@ -83,8 +83,9 @@ sequence.
 ## What the simulation found
 
 `TestTableUnderRandomFaults` runs the real service, catalog and compactor, and checks each root and each count. Every
-node has its own view of the roles. It found no wrong result, and 10,000 seeds pass. `scripts/check-mutations` removes 30
-rules, and a test fails for each. The simulation did find three losses of progress that the model lacked:
+node has its own view of the roles. It found no wrong result: 10,000 seeds passed, and 4,000 more after purges and
+rollbacks of the root had joined the faults. `scripts/check-mutations` removes 30 rules, and a test fails for each. The
+simulation did find three losses of progress that the model lacked:
 
 1. **Two slices at two owners waited for each other's claims** until their timeout. The model rejected every slice that it
    could not commit. A slice now returns to its flusher after 5 s, and after four such waits commits its copies as unchecked objects ([why](slices.md)).

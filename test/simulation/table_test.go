@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/parallel"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/purge"
 	"ringlog/internal/storage/table"
 )
 
@@ -100,11 +101,51 @@ func (w *tableWorld) abandonObject(ctx context.Context, n *tableNode) error {
 		return errTimeout
 	}
 	lost := drawElement(w.random, objects...)
+	if w.objectCopies[lost.ID] == nil {
+		return errTimeout // checkRoot reads no object while isRolledBack is set.
+	}
 	for _, stored := range w.objectCopies[lost.ID] {
 		w.isAbandoned[stored.index] = true
 	}
 	_, err = transaction.Commit(ctx, catalog.Change{Remove: []catalog.Object{lost}, MeasureCredit: merge.ComputeMaxRemovalCredit, IsDataLoss: true})
 	return err
+}
+
+// purgeEntries removes the stored copies of up to a second of the latest entries. Later copies of them are new again.
+func (w *tableWorld) purgeEntries(ctx context.Context, n *tableNode) error {
+	start := w.getTime().Add(-w.drawDuration(0, 10*time.Second)).UnixNano()
+	deletion := model.Deletion{Query: `{app=~".+"}`, TimeRange: model.TimeRange{Min: start, Max: start + int64(w.drawDuration(0, time.Second))}}
+	w.purgedRanges = append(w.purgedRanges, deletion.TimeRange)
+	removedCount, err := n.storage.PurgeTenant(ctx, purge.Job{Tenant: tableTenant, Deletions: model.Deletions{deletion}, DeletionDelay: time.Second})
+	if err == nil && removedCount == 0 {
+		return errTimeout
+	}
+	return err
+}
+
+// rollBackManifest restores one of the latest roots, which repeats its version, and later repairs that with a rebuild.
+func (w *tableWorld) rollBackManifest() {
+	key := catalog.ManifestKey(tableTenant)
+	if len(w.versions[key]) < 2 || w.isRolledBack {
+		return
+	}
+	w.isRolledBack = true
+	w.runWithoutFaults(func() { w.rollBack(key, max(len(w.versions[key])-2-w.random.IntN(4), 0)) })
+	var rebuild *execution
+	rebuildTime, isRepaired := w.now+w.drawDuration(0, 5*time.Second), false
+	w.repeat(nil, time.Second, func() {
+		if !isRepaired && w.now >= rebuildTime && (rebuild == nil || !rebuild.isRunning()) {
+			w.startJob("a rollback is repaired", func(ctx context.Context, n *tableNode) error {
+				err := n.storage.RebuildManifest(ctx, tableTenant)
+				if err == nil {
+					isRepaired, w.isRolledBack = true, false
+					w.runWithoutFaults(w.checkRoot)
+				}
+				return err
+			})
+			rebuild = w.storageJobs[len(w.storageJobs)-1]
+		}
+	})
 }
 
 func (w *tableWorld) listTableFaults() []func() {
@@ -128,6 +169,8 @@ func (w *tableWorld) listTableFaults() []func() {
 		},
 		func() { w.clockErrors[drawHost()] = w.drawDuration(-20*time.Second, 20*time.Second) },
 		func() { w.startJob("an object is abandoned", w.abandonObject) },
+		func() { w.startJob("entries are purged", w.purgeEntries) },
+		w.rollBackManifest,
 		func() {
 			w.startJob("the manifest is compacted", func(ctx context.Context, n *tableNode) error {
 				return n.storage.RunTask(ctx, compactor.Task{Tenants: []string{tableTenant}, DeletionDelay: drawElement(w.random, 0, time.Second)})
@@ -192,7 +235,9 @@ func runTableSeed(seed uint64, hasFaults bool) (w *tableWorld) {
 	}
 	w.runFor(5 * time.Second)
 	w.setAllRoles(w.roles[0])
-	w.require("the jobs end", w.runUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(w.storageJobs, (*execution).isRunning) }))
+	w.require("the jobs end", w.runUntil(10*time.Minute, func() bool {
+		return !w.isRolledBack && !slices.ContainsFunc(w.storageJobs, (*execution).isRunning)
+	}))
 	// That is less than the time after which a flusher gives up a slice, so a deadlock among slices shows.
 	w.require("all records are published", w.runUntil(55*time.Second, func() bool {
 		return w.violation != nil || !slices.ContainsFunc(w.records, func(record *tableRecord) bool { return !record.isPublished })
@@ -232,7 +277,7 @@ func TestTableUnderRandomFaults(t *testing.T) {
 	for _, name := range []string{
 		"a spare object is written", "an unchecked object is written", "a slice is written again", "a flusher takes over from a running one",
 		"a count omits a copy", "a count finds two levels", "an object is abandoned", "the manifest is compacted", "garbage is collected",
-		"the manifest is rebuilt",
+		"the manifest is rebuilt", "entries are purged", "a rollback is repaired",
 	} {
 		if eventCounts[name] == 0 && *tableSeedCount >= 100 {
 			t.Errorf("in none of %d seeds %s", *tableSeedCount, name)

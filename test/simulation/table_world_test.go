@@ -73,6 +73,10 @@ type tableWorld struct {
 	timestamps  []int64
 	isAbandoned []bool
 	records     []*tableRecord
+	// purgedRanges holds the time ranges in which a purge may have removed entries.
+	purgedRanges []model.TimeRange
+	// isRolledBack is set from the restoration of an earlier root until its repair.
+	isRolledBack bool
 	// manifests holds each version of the manifest, oldest first. objectCopies caches the content of its objects.
 	manifests    []*catalog.Manifest
 	objectCopies map[catalog.ObjectID][]tableCopy
@@ -305,8 +309,15 @@ func (w *tableWorld) readCopies(object *catalog.Object, isStored map[string]bool
 	return w.objectCopies[object.ID]
 }
 
+func (w *tableWorld) isPurged(stored tableCopy) bool {
+	return slices.ContainsFunc(w.purgedRanges, func(purged model.TimeRange) bool { return purged.Contains(w.timestamps[stored.index]) })
+}
+
 // checkRoot checks I7, I13 and I14, and that the manifest has the entries of all published records.
 func (w *tableWorld) checkRoot() {
+	if w.isRolledBack {
+		return
+	}
 	manifest, err := w.checkerCatalog.ReadUnverifiedManifest(context.Background(), tableTenant)
 	w.checkError(err)
 	objects, err := manifest.ListObjects(context.Background(), model.AllTime)
@@ -334,13 +345,13 @@ func (w *tableWorld) checkRoot() {
 	}
 	isNew := len(w.manifests) == 0 || !manifest.HasSameRoot(w.manifests[len(w.manifests)-1])
 	for _, stored := range spareCopies {
-		if !isCounted[stored.index] {
+		if !isCounted[stored.index] && !w.isPurged(stored) {
 			w.fail("I14: only spare objects of version %d have entry %d", manifest.Version(), stored.index)
 		}
 	}
 	for _, record := range w.records {
 		for _, stored := range record.copies {
-			if record.isPublished && !isCounted[stored.index] && !w.isAbandoned[stored.index] {
+			if record.isPublished && !isCounted[stored.index] && !w.isAbandoned[stored.index] && !w.isPurged(stored) {
 				w.fail("version %d lacks entry %d of a published record", manifest.Version(), stored.index)
 			}
 		}
