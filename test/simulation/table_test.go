@@ -333,6 +333,38 @@ func TestTableSliceWhoseHolderIsNeverCommittedIsEncodedOnce(t *testing.T) {
 	}
 }
 
+// The owner's PUT applies, but times out. Meanwhile another owner's root forgets the slice's record.
+func TestTableCommitWithAnUnknownOutcomeIsNotRepeated(t *testing.T) {
+	w := newTableWorld(1)
+	defer w.stopTasks()
+	w.maxEncodingTime, w.horizon, w.forgettingRate = time.Second, 4*time.Second, 1
+	w.setAllRoles(tableRoles{owner: formatTableNode(0), tableNodes: []model.NodeID{formatTableNode(1)}})
+	w.roles[2].owner = formatTableNode(2)
+	for host := range tableNodeCount {
+		w.restartTableNode(host)
+	}
+	w.addRecord(tableWorkload{})
+	// The second record moves the horizon past the first, so no validation refuses the repetition of the first's object.
+	w.runFor(time.Minute)
+	for index := 1; index <= 2; index++ {
+		w.addRecord(tableWorkload{})
+		w.records[index].partition, w.records[index].id.Sequence = w.records[0].partition, uint64(index+1)
+	}
+	w.startTask(w.tableNodes[3].process, func() { w.tableNodes[3].flushRecords(w.records[1:2]) })
+	w.runFor(5 * time.Second)
+	w.afterCommit = func() error {
+		w.afterCommit = nil
+		w.startTask(w.tableNodes[2].process, func() { w.tableNodes[2].flushRecords(w.records[2:]) })
+		w.sleep(5 * time.Second)
+		return errTimeout
+	}
+	w.startTask(w.tableNodes[3].process, func() { w.tableNodes[3].flushRecords(w.records[:1]) })
+	w.runFor(30 * time.Second)
+	if w.violation != nil || !w.records[0].isPublished || w.eventCounts["a slice is written again"] != 1 {
+		t.Errorf("isPublished %t, events %v, violation %v", w.records[0].isPublished, w.eventCounts, w.violation)
+	}
+}
+
 func TestTableSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(10) {
 		if first, second := runTableSeed(seed, true), runTableSeed(seed, true); first.trace != second.trace {

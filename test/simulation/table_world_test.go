@@ -69,6 +69,8 @@ type tableWorld struct {
 	maxTableBytes  int64
 	tableNodes     [tableNodeCount]*tableNode
 	roles          [tableNodeCount]tableRoles
+	// afterCommit, unless it is nil, returns the error of a commit that has applied.
+	afterCommit func() error
 	// timestamps and isAbandoned have an element for each entry.
 	timestamps  []int64
 	isAbandoned []bool
@@ -151,6 +153,9 @@ func (w *tableWorld) commitSlices(ctx context.Context, transaction *catalog.Tran
 		}
 	}
 	_, err := transaction.Commit(ctx, change)
+	if err == nil && w.afterCommit != nil {
+		return w.afterCommit()
+	}
 	return err
 }
 
