@@ -21,6 +21,8 @@ const (
 	// baseline is accepted in one minute.
 	burstSeconds  = 4
 	minBurstBytes = 4 << 20
+	// currentShare of that allowance is only for pushes with current timestamps.
+	currentShare = 0.25
 
 	// A tenant is within its baseline while a second bucket holds tokens. That bucket pays for all offered bytes,
 	// admitted or not, since under overload the queues hold even a tenfold burst to about its baseline. It refills at
@@ -164,9 +166,25 @@ func (l *Limiter) Check() error {
 	if l.tokens > 0 {
 		return nil
 	}
+	return l.refusePush(0)
+}
+
+// CheckBackdated is Check for a decoded push of byteCount bytes that has no current line. It leaves currentShare of the tokens to other
+// pushes, so that agents that return with a backlog do not delay the tenant's live lines.
+func (l *Limiter) CheckBackdated(byteCount int64) error {
+	// A push of any size is admitted while the bucket is nearly full.
+	minTokens := min(currentShare*l.getCapacity()+float64(byteCount), (1-currentShare)*l.getCapacity())
+	if l.tokens > minTokens {
+		return nil
+	}
+	return l.refusePush(minTokens)
+}
+
+// refusePush returns the error of a push that needs more than minTokens.
+func (l *Limiter) refusePush(minTokens float64) error {
 	l.hasUnreportedRefusal = true
 	l.isOverLimit = true
-	seconds := min(-l.tokens/(refillFactor*l.baseline), time.Hour.Seconds())
+	seconds := min((minTokens-l.tokens)/(refillFactor*l.baseline), time.Hour.Seconds())
 	return &status.Error{Code: status.RateLimited, RetryAfter: time.Duration(seconds * float64(time.Second)), Cause: fmt.Errorf(
 		"rate limit exceeded: the limit is %.0f bytes per second, %d times the baseline of %.0f; nothing of this push was stored",
 		BurstFactor*l.baseline, BurstFactor, l.baseline)}

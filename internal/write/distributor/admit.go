@@ -3,8 +3,10 @@ package distributor
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/push"
 	"ringlog/internal/status"
 	"ringlog/internal/write/admission"
@@ -168,11 +170,22 @@ func (d *Distributor) refuseOverload(j *pushJob, burst admission.Burst) error {
 	return errOverloaded
 }
 
+// maxCurrentAge covers the batching of agents. A push with only older lines is backdated.
+const maxCurrentAge = 10 * time.Second
+
 // admit charges a decoded push, or refuses it.
-func (d *Distributor) admit(j *pushJob, rawBytes int64) (isAboveBaseline bool, err error) {
+func (d *Distributor) admit(j *pushJob, batch *push.Batch) (isAboveBaseline bool, err error) {
+	rawBytes, minCurrentTimestamp := batch.RawBytes, d.config.Clock.Now().Add(-maxCurrentAge).UnixNano()
+	// Under overload, a push that is decoded already is stored, since refusing it would waste that work.
+	isBackdated := !d.isSheddable(j) && !slices.ContainsFunc(batch.Runs, func(run model.Run) bool {
+		return run.Entries[len(run.Entries)-1].Timestamp >= minCurrentTimestamp
+	})
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
 		j.recordExpansion(rawBytes)
-		if err = limiter.Check(); err == nil {
+		if err = limiter.Check(); err == nil && isBackdated {
+			err = limiter.CheckBackdated(rawBytes)
+		}
+		if err == nil {
 			limiter.Charge(rawBytes)
 			j.admittedBytes = rawBytes
 			j.isAdmitted, j.hasEntries = true, true

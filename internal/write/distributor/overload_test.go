@@ -3,8 +3,10 @@ package distributor
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -155,4 +157,36 @@ func TestBurstsYieldOnlyToADelayOfManyLinks(t *testing.T) {
 	checkYield(time.Second, 0, false)
 	checkYield(maxLinkDelay, time.Second, false)
 	checkYield(time.Second, time.Second, true)
+}
+
+func TestBacklogOfReturningAgentsLeavesRoomForCurrentLines(t *testing.T) {
+	c := startCluster(t, 3)
+	c.limits.BaselineBytesPerSecond = 1
+	node, line := c.getMembers()[0], generateLines(1, 300_000)[0]
+	backdated := fmt.Appendf(nil, `{"streams":[{"stream":{"app":"web"},"values":[["%d",%q]]}]}`, time.Now().Add(-time.Minute).UnixNano(), line)
+	for err := error(nil); !isRateLimited(err); _, err = node.Push(t.Context(), newRequest(backdated)) {
+		checkNoError(t, err)
+	}
+	checkEqual(t, 10, len(c.getStored()))
+	for range 3 {
+		node.mustPush(t, encodeBody([]string{line}, "web"))
+	}
+}
+
+func TestFullQueueRefusesAPushBeforeItsBodyIsReadAndSpacesTheRetries(t *testing.T) {
+	c := startCluster(t, 3)
+	c.limits.BaselineBytesPerSecond = 1
+	node := c.getMembers()[0]
+	node.mustPush(t, encodeBody(generateLines(3, 1_000_000), "web"))
+	fillWindow(t, node.burstWindow)
+	var waiter sync.WaitGroup
+	t.Cleanup(waiter.Wait)
+	waiter.Go(func() {
+		node.burstWindow.Acquire(t.Context(), admission.WindowRequest{Tenant: testTenant, Bytes: 1 << 30}, time.Hour)
+	})
+	waitUntil(t, "a refusal has a long Retry-After", func() bool {
+		_, err := node.Push(t.Context(), newUnreadableRequest())
+		refusal, _ := errors.AsType[*status.Error](err)
+		return refusal.Code == status.RateLimited && refusal.RetryAfter > 2*time.Second
+	})
 }

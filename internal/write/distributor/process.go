@@ -119,7 +119,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 			return encodedPush{}, err
 		}
 	}
-	isAboveBaseline, err := d.admit(j, batch.RawBytes)
+	isAboveBaseline, err := d.admit(j, &batch)
 	if err != nil {
 		return encodedPush{}, err
 	}
