@@ -14,7 +14,7 @@ const probesPerPacingInterval = 4
 // paceBucketTraffic keeps the bucket's traffic and bursts from filling the queue of the node's link, until ctx ends.
 func (s *services) paceBucketTraffic(ctx context.Context) error {
 	detector, pacer := peer.QueueDetector{SendProbe: s.sendLoadProbe}, &s.bucket.Pacer
-	for ctx.Err() == nil {
+	for s.pacesBucket && ctx.Err() == nil {
 		start := time.Now()
 		if pacer.IsActive() || s.distributor.HasBursts() {
 			neighbors := listNeighbors(s.rings.Current(), s.identity.ID)

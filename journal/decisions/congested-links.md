@@ -25,7 +25,16 @@ A call that began just before a pause now fails after 4 s instead of 1 s. Querie
 Four probes in each 100 ms go to the node's neighbors while the bucket transfers. If the least of their delays exceeds 10 ms, the link has a queue:
 a slow neighbor or a pause delays only some. The rate then falls to 70%, and otherwise rises ever faster, a thousandfold in 3 s.
 
-PACING_RESULTS
+**It showed no gain, and is off** (`--experimental-bucket-pacing`). Other tenants' p99 in seconds:
+
+| Load | With pacing | Without |
+| --- | --- | --- |
+| The burst, while the lower bounds were still changing | 1.03, 1.14, 0.90 | 1.39, 0.88 |
+| 13,000 lines/s, no burst and no slow node, alternating | 0.44, 0.50 | 0.38, 0.45 |
+| The same, with `TCP_NOTSENT_LOWAT` of 128 KiB, and a rate that stays low between transfers | 0.50, 0.52 | |
+
+A fixed 2.6 MB/s had halved that p99 in a prototype. The probable causes of the difference, none of them confirmed: the lower bounds reach 3.5 MB/s, the
+rate probes upward until the queue is full, and a download's receive window is not limited.
 
 - **A lower bound of 1.5 times the mean throughput does not prevent starvation.** A task that reads, computes and writes in turn uses each direction for
   under two thirds of the time at any rate, so the bound decays with it. Half of the rate at which records arrive is a bound without that feedback.
@@ -46,6 +55,8 @@ The fixed buffer had one good run, but would limit a connection to about 12 MB/s
 
 ## What remains
 
-FIVE_RESULTS
+**The reproduction does not pass.** Five runs of d1405bcb, with pacing, gave a p99 of 5.33, 1.72, 1.36, 1.39 and 1.36 s, and a lowest goodput of 55, 82, 93, 94
+and 97%. Other work took all four cores during the first. One push of another tenant failed an attempt in all five together. The two runs in the last row above had passed, on an
+earlier commit; the cause of the difference was not found. The worst windows lose 2% of their packets and have few refusals, probably because the burst window does not see slow uploads.
 
 Transport takes about 12% of a node's CPU time in the burst on 33 machines: 6% for system calls and 3% for AES. It was not tuned further.

@@ -12,7 +12,13 @@ The delay includes how late the monitor wakes. A tenant also leaves a partition 
 `congested-cluster --link-mbit 10000 --rate 26000 --burst 1 --baseline-seconds 20 --burst-seconds 10` has six nodes, of which one is paused for 60% of the time.
 Its clients follow `/ready`. The figures are push p99 in the worst 10 s from second 30 on, when flushes have begun.
 
-SLOW_RESULTS
+| Version | p99, s |
+| --- | --- |
+| 7bdf6f3e | 0.30 |
+| With the lease, before this change | 1.33 |
+| With this change; its first version | 0.04, 0.16; 0.07 |
+
+Each figure is one run. Until the node is an outlier, 15 to 25 s after its start, p99 is 0.15 to 0.18 s. This load does not reproduce the production's 2 s.
 
 It was not measured with a hypervisor's steal. Clients that ignore `/ready` still reach the slow node, and at most one node in eight is an outlier.
 
