@@ -38,3 +38,17 @@ A benchmark with sources of 8 entries gave the coordinator 3.5 µs for each obje
 A third of the seeds of the reference tests use the tasks, including those with deletions. `TestPartitionTasksMatchReference` adds moving data and failing tasks.
 Of four injected bugs, three failed it; the fourth, unresolved ties, got its own test. The real cluster matched the naive evaluator for 24 seeds
 (`go test ./test/differential -seeds 24 -serve-arg=--experimental-partition-tasks=1`).
+
+## Measurements
+
+On 33 machines at a quarter of the production burst, without partition tasks, the owner spent about 0.5 cores on coordination with slices, and 1.4 with rounds
+and a backlog. In the latter run, most of that merged listings, and sorted, routed and replanned records. Those loops mostly wait for cache misses, so tuning them was dropped.
+
+On 8 local one-core nodes at 22,000 lines/s, two alternating runs each showed no difference: 63 and 65 µs a line without the tasks, 59 and 72 with them.
+That tenant has too few records. **The gain is therefore unmeasured.**
+
+## Not built
+
+- Tasks for counts. They need a root that is fixed first, records that outlast their commit, and source numbers that no listing determines.
+- Deltas of the object lists. The coordinator still lists, routes and encodes each object.
+- Tasks for searches without a filter, by level, or forward.
