@@ -29,13 +29,16 @@ A run on 33 machines, and a model that tested the running cluster, found these i
 - Each 0.2 s of silence of a busy owner repeated all its long queries on the successor.
 - An owner that could be called, but reached no replica, answered 503 for all its tenants. c2ceb214 asks one further node.
 
-The age from which a queue defers no more queries is a trade-off, in the model of `shared_worker_test.go`. It is 2 s.
+The age from which a queue defers no more queries is a trade-off, in the model of `shared_worker_test.go`. So is the time after a refusal
+in which it defers none. They are 3 s and 20 s; the measurements below had 2 s and 5 s, or no such age.
 
-| Age | p90 of answers at 1.2 times the capacity | A stall of 3 s | 30 panels of 2 s on one worker |
+| Age; time after a refusal | p90 of answers at 1.2 times the capacity | A stall of 3 s | 30 panels of 2 s on one worker |
 | --- | --- | --- | --- |
-| 2 s | Under 1.5 s | Refusals | Refusals |
-| 3 s | 2.5 s | None | Refusals |
-| 6 s | 7.2 s | None | None |
+| 2 s; 5 s | Under 1.5 s | Refusals | Refusals |
+| 3 s; 5 s | 2.5 s | None | Refusals |
+| 6 s; 5 s | 7.2 s | None | None |
+| **3 s; 20 s** | Under 1.5 s | None | Refusals |
+| 6 s; 20 s | 2.5 s | None | None |
 
 ## Measurements
 

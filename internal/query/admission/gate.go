@@ -64,8 +64,8 @@ const (
 	// A class defers up to maxDeferredCount waiters, unless one of those has waited for maxDeferredAge, or it has
 	// refused one within overloadTime. A deferred waiter is never refused, so only the query timeout bounds its wait.
 	maxDeferredCount = 64
-	maxDeferredAge   = 2 * time.Second
-	overloadTime     = 5 * time.Second
+	maxDeferredAge   = 3 * time.Second
+	overloadTime     = 20 * time.Second
 )
 
 // getPermitCount returns the permits of one class that any query may take, for a max_concurrent_queries of limit.

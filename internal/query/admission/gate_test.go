@@ -131,7 +131,7 @@ func TestRefusalsAreQuickWhileNoQueryFinishes(t *testing.T) {
 	runWithGate(t, defaultLimit, func(t *testing.T, gate *Gate) {
 		stalled := runQueries(t, gate, 180, time.Second/6, time.Minute)
 		// Those that arrive within maxDeferredAge of the first waiter are deferred.
-		if len(stalled.admissionWaits) > minPermitCount+12 || slices.Max(stalled.refusalWaits) != maxWait {
+		if len(stalled.admissionWaits) > minPermitCount+int(6*maxDeferredAge/time.Second) || slices.Max(stalled.refusalWaits) != maxWait {
 			t.Errorf("%d queries were admitted, and a refusal took %s", len(stalled.admissionWaits), slices.Max(stalled.refusalWaits))
 		}
 	})

@@ -71,7 +71,7 @@ func TestExcessSearchesLeaveTheGoodputAndQuickAnswers(t *testing.T) {
 	}
 }
 
-const refusedDashboardIssue = "A slow dashboard or a stall of 3 s can get 429"
+const refusedDashboardIssue = "A slow dashboard can get 429"
 
 func (w *sharedWorker) checkRefusals() error {
 	if count := len(w.refusalLatencies); count > 0 {
@@ -120,6 +120,6 @@ func TestStallOfSomeSecondsRefusesNothing(t *testing.T) {
 	runWithSharedWorker(t, func(t *testing.T, w *sharedWorker) {
 		w.startQuery(t, 3*time.Second)
 		w.runLoad(t, 100*time.Millisecond, 0.6, time.Minute)
-		knownbug.Expect(t, refusedDashboardIssue, "queries were refused", w.checkRefusals)
+		require.NoError(t, w.checkRefusals())
 	})
 }
