@@ -12,8 +12,8 @@ import (
 // pollInterval is the time between two checks of a running attempt's target.
 const pollInterval = 50 * time.Millisecond
 
-// An attempt is overdue when it has run for overdueFactor times as long as makes it late, and for minOverdueTime
-// or half of the time until the deadline of its call.
+// An attempt is overdue when it has run for overdueFactor times as long as makes it late, and for minOverdueTime.
+// A late one is also overdue after half of the time until the deadline of its call.
 const (
 	overdueFactor  = 4
 	minOverdueTime = 5 * time.Second
@@ -98,9 +98,9 @@ func Call[Target comparable, Result any](
 	isLate := func(elapsed time.Duration) bool {
 		return elapsed >= hedgeDelay || request.IsLate != nil && request.IsLate(elapsed)
 	}
-	overdueTime := minOverdueTime
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		overdueTime = min(overdueTime, deadline.Sub(first.start)/2)
+	deadline, hasDeadline := ctx.Deadline()
+	isOverdue := func(elapsed time.Duration) bool {
+		return elapsed >= minOverdueTime && isLate(elapsed/overdueFactor) || hasDeadline && elapsed >= deadline.Sub(first.start)/2
 	}
 	hedgeIfDue := func() {
 		latest := attempts[len(attempts)-1]
@@ -114,7 +114,7 @@ func Call[Target comparable, Result any](
 		// A target that was avoided from the start was the best one.
 		condition := table.GetCondition(target)
 		hasFailed := condition == Unreachable || condition == Avoided && latest.startCondition < Avoided && nextCondition < Avoided
-		isExempt := elapsed >= overdueTime && isLate(elapsed/overdueFactor) || table.copyState(target).wasEjected(time.Now())
+		isExempt := isOverdue(elapsed) || table.copyState(target).wasEjected(time.Now())
 		if nextCondition < Unreachable && (hasFailed || !request.IsSheddable && isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
 			startNext()
 		}

@@ -134,7 +134,7 @@ func TestCallIsOverdueHalfwayToItsDeadline(t *testing.T) {
 		for number := range 3 * maxSavedHedges {
 			time.Sleep(slowDuration)
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			request := Request[*fakeTarget]{Targets: targets, Latency: new(Latency), MinHedgeDelay: testHedgeDelay}
+			request := Request[*fakeTarget]{Targets: targets, Latency: new(Latency), MinHedgeDelay: timeout / 3}
 			_, err := Call(ctx, table, request, func(ctx context.Context, index int) (int, error) {
 				wait.Sleep(ctx, targets[index].delay)
 				return index, ctx.Err()
