@@ -2,6 +2,8 @@
 
 **Found by** a developer (a model), in `overload-3x`. It was the cost of [a higher threshold of refusals](backlog-limit-refused-bursts-that-fit.md).
 
+The threshold is now [in seconds of work](../../decisions/refusals-before-the-body.md#the-backlog-in-seconds-of-work). The rest of this entry describes the code before that.
+
 **How it showed.** With a burst of 60 s, the raw backlog on a node reached 2 GiB, 10 of 110 probes of the burst failed, and half of its scans still failed 30 to 40 s after it.
 
 ## A reverted fix, 1a03d30c
