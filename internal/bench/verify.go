@@ -26,14 +26,23 @@ const (
 func (r *run) verifyData(ctx context.Context, stage string) error {
 	r.Logger.Info("verifying", "after", stage)
 	startTime := time.Now()
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
+	// With totals, a failed search cancels no other: the remaining tenants still show whether a long run has lost lines.
+	if !r.VerifiesTotals {
+		ctx = groupContext
+	}
 	group.SetLimit(min(max(len(r.urls), minVerificationConcurrency), maxVerificationConcurrency))
 	kind := "verification after " + stage
-	totalCount := 0
+	var totalCount atomic.Int64
 	if r.VerifiesTotals {
 		for _, tenant := range r.listCheckedTenants(r.load.GeneratorIndex) {
-			totalCount++
-			group.Go(func() error { return r.checkTotals(ctx, kind, tenant) })
+			group.Go(func() error {
+				err := r.checkTotals(ctx, kind, tenant)
+				if err == nil {
+					totalCount.Add(1)
+				}
+				return err
+			})
 		}
 	} else {
 		for tenant := range r.load.TenantCount {
@@ -48,13 +57,14 @@ func (r *run) verifyData(ctx context.Context, stage string) error {
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err != nil && !r.VerifiesTotals {
 		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.report.Verifications = append(r.report.Verifications, Verification{stage, totalCount, comparedCount.Load(), time.Since(startTime), startTime})
-	return nil
+	r.report.Verifications = append(r.report.Verifications, Verification{stage, int(totalCount.Load()), comparedCount.Load(), time.Since(startTime), startTime})
+	return err
 }
 
 // checkServiceCounts counts this generator's lines in each service of tenant.
