@@ -1,7 +1,7 @@
 # Journal
 
 The history of the project: design decisions with the options that were tried, measurements of earlier commits, and bugs
-with their causes. An entry describes the code of its time. `scripts/write-journal-index` writes this index.
+with their causes. An entry describes the code of its time, and [open work](open-work.md) lists what is next. `scripts/write-journal-index` writes this index.
 
 ## decisions
 
@@ -21,16 +21,21 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Bursts and isolation on one-core machines](decisions/burst-isolation.md)
 - [Damage in the catalog](decisions/catalog-damage.md)
 - [Evaluating pipelines on columns](decisions/column-evaluation.md)
+- [Peer health and bucket traffic on congested links](decisions/congested-links.md)
 - [Which clock a node believes](decisions/corrected-clock.md)
 - [The cost of a byte in push decoding, merges and the final encoding](decisions/cost-per-byte.md)
+- [Deletions outlast a restore, and their queries do not outlast their use](decisions/deletions-after-a-backup.md)
 - [Templates read no clock](decisions/deterministic-templates.md)
 - [Dividing the compaction of one tenant](decisions/divided-compaction.md)
+- [Equal bulk requests are new events, unless they prove a resend](decisions/elasticsearch-document-identity.md)
+- [Sketches from the encoder, and search prefixes](decisions/encoder-sketches.md)
 - [Erasure](decisions/erasure.md)
 - [The cost of evaluating a query on columns](decisions/evaluator-speed.md)
 - [Exact counts without a merge](decisions/exact-counts.md)
 - [A longer retention deletes the obsolete objects](decisions/expired-lines-stay-expired.md)
 - [A longer retention stores a deletion for each expiry](decisions/expiry-deletions.md)
 - [Export and import](decisions/export-and-import.md)
+- [An export carries the identities of its rows](decisions/export-identities.md)
 - [Memory on extreme data](decisions/extreme-data-memory.md)
 - [One flow control for pushes](decisions/flow-control.md)
 - [Hot-stream spreading and forwarding](decisions/hot-stream-spreading.md)
@@ -38,6 +43,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Incident searches on a saturated shard](decisions/incident-search.md)
 - [Volumes and cardinalities](decisions/index-endpoints.md)
 - [Rounds divide records by service](decisions/key-ranges-of-records.md)
+- [Label policies: added matchers, and a deletion for the rest](decisions/label-policies.md)
 - [Roll-ups of label names and services](decisions/label-rollups.md)
 - [Level detection reads the whole record, and identity does not follow it](decisions/level-detection.md)
 - [The level histogram during a burst](decisions/level-histogram.md)
@@ -45,6 +51,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A faster line codec: a trie of patterns, batches, and Huffman segments](decisions/line-codec-speed.md)
 - [The line codec: a tree of shapes, lists, dictionaries and typed leaves](decisions/line-codec.md)
 - [Splitting lines into text and columns](decisions/line-splitting.md)
+- [Lists in filters, and operators inside a sum](decisions/lists-in-filters.md)
 - [Live tail](decisions/live-tail.md)
 - [Evaluating LogQL](decisions/logql-evaluation.md)
 - [One service over 30 days](decisions/long-range-search.md)
@@ -56,6 +63,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Node keys instead of a certificate authority](decisions/node-keys.md)
 - [A node's memory limit and the garbage collector](decisions/node-memory.md)
 - [Reaching the object store, and simulating it](decisions/object-store-access.md)
+- [OIDC tokens: keys in the background, and paced refusals](decisions/oidc-tokens.md)
 - [Onboarding, query control and the audit log](decisions/onboarding.md)
 - [A node with a one-way block was never replaced](decisions/one-way-blocks.md)
 - [A late settings change must not undo a later one](decisions/order-of-settings-changes.md)
@@ -65,6 +73,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Small tenants share packs](decisions/packs.md)
 - [A paging cursor in place of an offset](decisions/paging-cursor.md)
 - [Quick refusals and partial answers](decisions/partial-answers.md)
+- [Partition tasks](decisions/partition-tasks.md)
 - [The fence of a longer retention was lost in a crash, and blocked other changes](decisions/pending-fence.md)
 - [Placement by load](decisions/placement-by-load.md)
 - [The bucket lists the published records](decisions/published-records.md)
@@ -73,10 +82,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The costs of a push outside batching](decisions/push-fixed-costs.md)
 - [Pushes on a saturated node](decisions/pushes-on-a-saturated-node.md)
 - [In a large cluster, excess searches timed out instead of getting 429](decisions/query-admission.md)
+- [One gate for each tenant, on its owner](decisions/query-gate.md)
 - [Query planning](decisions/query-planning.md)
 - [Query scheduling](decisions/query-scheduling.md)
 - [Recent searches make no bucket request](decisions/recent-data-without-the-bucket.md)
 - [Which retention deletes](decisions/recorded-retention.md)
+- [Refusing pushes before their bodies cross the link](decisions/refusals-before-the-body.md)
 - [Replica protocol: where it departs from the first design](decisions/replica-protocol.md)
 - [Ring controller](decisions/ring-controller.md)
 - [The ring had no evidence outside its own prefix](decisions/ring-version-marker.md)
@@ -92,13 +103,20 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [One scheduler and one memory manager](decisions/scheduler-and-memory.md)
 - [Running a search where the bytes are](decisions/search-at-the-bytes.md)
 - [Settings changes by quorum](decisions/settings-by-quorum.md)
+- [A lease of the settings](decisions/settings-lease.md)
 - [Work that searches share](decisions/shared-search-work.md)
 - [What the simulation found](decisions/simulation.md)
+- [Replicas encode their own records](decisions/slices.md)
+- [Machines at half speed, and nodes that stop for good](decisions/slow-and-stopping-nodes.md)
+- [Copies of resent lines go into spare objects](decisions/spare-objects.md)
 - [Searching split blocks without decoding them](decisions/split-search.md)
 - [Stopping a node whose disk will not return](decisions/stop-markers.md)
+- [Stored ID sketches](decisions/stored-id-sketches.md)
+- [Table nodes find the copies among recent entries](decisions/table-nodes.md)
 - [The rules of a live tail](decisions/tail-completeness.md)
 - [One tail cursor, and only replicated records](decisions/tail-cursor.md)
 - [Searching lines](decisions/text-search.md)
+- [Throttled reads wait](decisions/throttled-reads.md)
 - [Transport between nodes](decisions/transport.md)
 - [A benchmark that does not flatter](decisions/trustworthy-benchmark.md)
 - [Repetitions that cannot be told from resends](decisions/undecidable-resends.md)
@@ -125,12 +143,15 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An eighth of the production load](measurements/eighth-of-production.md)
 - [Fault runs on real machines](measurements/fault-runs.md)
 - [The promises under faults, on 3 to 150 nodes](measurements/final-promise-check.md)
+- [Where the time goes at full size, commit 7bdf6f3e](measurements/full-size-7bdf6f3e.md)
+- [The production load with early refusals, the query gate and slices](measurements/full-size-with-slices.md)
 - [Fuzzing the parsers](measurements/fuzzing.md)
 - [Incident searches by commit](measurements/incident-searches-by-commit.md)
 - [Ingestion after rounds of records and batching](measurements/ingestion-after-rounds-of-records.md)
 - [The main job after the fixes of b4d8a7ee's bugs](measurements/main-job-after-the-bug-fixes.md)
 - [The main job with node keys, the settings quorum and block version 3](measurements/main-job-after-the-cursors.md)
 - [Searches over 30 days](measurements/month-workload.md)
+- [An overload at a quarter of the production size](measurements/overload-at-a-quarter-size.md)
 - [Performance on regular lines](measurements/performance-on-regular-lines.md)
 - [Independent promise check](measurements/promise-check.md)
 - [A random mix of heavy loads ended nodes of 256 MiB](measurements/random-mix-of-loads.md)
@@ -160,6 +181,8 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [An isolated node refused requests only after 8.5 s](bugs/access/isolated-node-refused-late.md)
 - [A large push that waited at a paused node reached the next owner of a tenant's ID](bugs/access/large-delayed-push-reached-next-owner.md)
 - [A new token got 503 from a node without the bucket](bugs/access/new-token-unknown-without-the-bucket.md)
+- [An OIDC token of a deleted tenant read the next owner's lines](bugs/access/oidc-token-reached-next-owner.md)
+- [An OIDC token without the selector claim read the whole tenant](bugs/access/oidc-token-without-a-selector-read-all.md)
 - [A running query returned the lines of the tenant's next owner](bugs/access/query-outlasted-a-tenant-deletion.md)
 - [`repair-settings` advised a rebuild although another node had the settings](bugs/access/repair-settings-advised-a-loss-too-early.md)
 - [`repair-settings --bucket` turned authentication off](bugs/access/repair-turned-authentication-off.md)
@@ -222,6 +245,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Rebind left the newest copy open after a further move](bugs/backup/rebind-ignored-a-further-move.md)
 - [`rebind` of a copy left the original usable](bugs/backup/rebind-left-the-original-usable.md)
 - [`admin rebind` retired a bucket that the cluster still needed](bugs/backup/rebind-retired-a-bucket-in-use.md)
+- [A restore brought back deleted lines, although the original's bucket answered](bugs/backup/refused-original-dropped-all-deletions.md)
 - [The documented repair left earlier backups damaged](bugs/backup/repair-left-earlier-backups-damaged.md)
 - [A repeated `admin rebind` compared nothing, and reported success](bugs/backup/repeated-rebind-compared-nothing.md)
 - [A repeated restore reported success without the omitted objects](bugs/backup/repeated-restore-hid-omitted-objects.md)
@@ -284,6 +308,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [One logged NUL character ended `ringlog push`, and the application with it](bugs/clients/nul-character-ended-a-pipe.md)
 - [Overlapping imports repeated lines](bugs/clients/overlapping-imports.md)
 - [Pages of one timestamp repeated lines after a push](bugs/clients/pages-of-one-timestamp-repeated-lines.md)
+- [Patterns merged different messages, and Exclude hid them](bugs/clients/patterns-merged-messages.md)
 - [ringlog push exceeded the default body limit of nginx](bugs/clients/push-exceeds-proxy-body-limit.md)
 - [`ringlog push` refused valid text, and garbled a mixed file](bugs/clients/push-refused-or-garbled-text.md)
 - [`ringlog query` failed when a page was too large for the node or the link](bugs/clients/query-pages-too-large.md)
@@ -292,7 +317,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A second export truncated the file that the first had finished](bugs/clients/second-export-truncated-a-finished-file.md)
 - [A signal dropped the last lines of a pipe](bugs/clients/signal-dropped-the-end-of-a-pipe.md)
 - [`--step` refused days](bugs/clients/step-flag-refused-days.md)
-- [Telegraf loses repeated lines with a coarse clock (open)](bugs/clients/telegraf-lost-repeated-lines.md)
+- [Telegraf lost repeated lines with a coarse clock](bugs/clients/telegraf-lost-repeated-lines.md)
 - [One rejected line stopped Telegraf for good](bugs/clients/telegraf-stopped-at-rejected-item.md)
 - [An import without the scope read can repeat or reorder lines (open)](bugs/clients/write-only-import-repeats-or-reorders-lines.md)
 
@@ -353,6 +378,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The longest retention made the cluster forget processed delete requests](bugs/deletion/longest-retention-forgot-requests.md)
 - [A push of thousands of days delayed other tenants' deletions](bugs/deletion/many-days-blocked-deletions.md)
 - [A merge that also expired lines billed a resend](bugs/deletion/merge-with-expiry-billed-resend.md)
+- [An old disk brought back deleted lines after their query was erased](bugs/deletion/old-disk-after-an-erased-query.md)
 - [Old nodes double a resent import after a repair](bugs/deletion/old-nodes-double-import-after-repair.md)
 - [Omitted usage marked no row until the upgrade was finalized](bugs/deletion/omission-marked-no-row-before-finalization.md)
 - [A push after the cancel period got 204, and was erased](bugs/deletion/push-after-cancel-period.md)
@@ -395,6 +421,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Batching slows some clients behind a proxy (open)](bugs/ingestion/batching-slows-unnamed-clients.md)
 - [A node without CPU time closed the connections of active clients](bugs/ingestion/busy-node-closed-an-active-connection.md)
 - [Two pushes that differed only in `detected_level` were stored as one](bugs/ingestion/client-level-not-in-identity.md)
+- [A bulk document was lost beside one with a nanosecond timestamp](bugs/ingestion/coarse-document-beside-a-nanosecond-one.md)
 - [A crash in a large zone refilled an allowance](bugs/ingestion/crash-in-a-large-zone-refilled-the-allowance.md)
 - [Data after a deflate stream was dropped with a success status](bugs/ingestion/data-after-a-deflate-stream.md)
 - [A large HTTP/2 push over a distant link always timed out](bugs/ingestion/distant-upload-always-timed-out.md)
@@ -851,6 +878,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Context did not find one of two long lines with one timestamp](bugs/web/long-ties-had-one-id.md)
 - [The order of tied streams depended on the page size](bugs/web/order-of-ties-depended-on-pages.md)
 - [The page did not start behind a balancer during an upgrade (open)](bugs/web/page-mixed-modules-of-two-releases.md)
+- [The web page showed a parse error as escaped JSON](bugs/web/parse-error-shown-as-json.md)
 - [A row had no parsed fields beyond 100 ties](bugs/web/parsed-fields-missing-beyond-100-ties.md)
 - [Pasted text with braces was taken for LogQL](bugs/web/pasted-braces-were-taken-for-logql.md)
 - [Partial answers, Forward and impossible dates](bugs/web/smaller-faults-of-the-page.md)

@@ -64,5 +64,6 @@ These follow from the metrics, the logs and 20 s profiles of 113 nodes at second
 4. **Backpressure began late.** The backlog reached 5 GB a node. From second 297, full disks sent the tenant to level 0, whose rounds leave unchecked objects, and counts of those do not finish.
 5. **The ring changed 37 times, from second 211 on,** a minute before the kill. From second 219, its changes also sent stalled slices to level 0.
 6. **Slow machines still take pushes and records.** They were unready 314 times, and ready again 309 times. The slowest node's mean push took 2 s at the baseline.
+7. **Bucket pacing was on**, and 39 to 53 nodes judged their links congested in the burst. That delays uploads, and makes the burst yield. Its part in the backlog was not measured.
 
 A verification now continues after a failed count. For the next run, `report` can be given only the generators without lag.

@@ -1,0 +1,27 @@
+# Open work on the main job
+
+The state after [the production run of 94c957e7](measurements/full-size-with-slices.md), by expected gain. The named decisions have the figures.
+
+## Write path ([slices](decisions/slices.md), [table nodes](decisions/table-nodes.md), [spare objects](decisions/spare-objects.md))
+
+1. A claim waits for every table node, and a node that is slow but answers keeps its table. Move tables off slow nodes, add standby tables, and find why one slice is rejected for four commits at the baseline.
+2. `replica.selectFlushBatch` walks the whole backlog for each message, under the partition's lock.
+3. Compacting slices reads 1,751 to 4,122 bytes a line, against 430 for rounds. Each slice spans all streams, so each part of a divided merge probably decodes a block of every slice. This blocks making them the default.
+4. Stalled slices and full disks still select level 0, whose unchecked objects make counts time out.
+5. Then delete rounds. Keep the flush turns of `replica/large_tenant.go` while nodes of cluster version 2 can exist. A run of `./test` with slices forced on ended early with a panic, and was not repeated.
+6. Joins rewrite every byte, and garbage collection is quadratic.
+
+## Read path ([gate](decisions/query-gate.md), [partition tasks](decisions/partition-tasks.md), [sketches](decisions/encoder-sketches.md))
+
+1. Searches for new lines get only 8 permits, and each lists every partition twice. Share one listing among the queries that wait together.
+2. Partition tasks fail under a backlog, and fall back to the listing. Their metric lacks the cause. They cover only filtered backward searches.
+3. Scans of records cost 700 ns a line, so the backlog must be encoded data before searches can be independent of it.
+4. The owner spends 3.5 µs on each object of a search, and 460 ms on a histogram of 51,000 checked objects. Deltas and incremental totals are not built.
+
+## Push path ([refusals](decisions/refusals-before-the-body.md), [congested links](decisions/congested-links.md), [slow nodes](decisions/slow-and-stopping-nodes.md))
+
+1. Machines that lose half of their CPU time alternate between ready and unready, and set the tail of every request.
+2. The burst window yields to a link's delay, and 40 to 53 nodes reported one, with a fifth of their time idle. Compare a run without that signal. The 429s of the window and of the backlog limit have no separate metric.
+3. The backlog limit was never run with slices before that run, where it began too late.
+4. Congestion changed the ring. Nothing freezes it while many partitions lag.
+5. The cost of a push is unchanged.
