@@ -56,7 +56,8 @@ The fixed buffer had one good run, but would limit a connection to about 12 MB/s
 ## What remains
 
 **The reproduction does not pass.** Five runs of d1405bcb, with pacing, gave a p99 of 5.33, 1.72, 1.36, 1.39 and 1.36 s, and a lowest goodput of 55, 82, 93, 94
-and 97%. Other work took all four cores during the first. One push of another tenant failed an attempt in all five together. The two runs in the last row above had passed, on an
+and 97%. Other work took all four cores during the first. Other tenants had one refusal or failure in all five together.
+Two runs of 597ec890, without pacing, gave 1.98 s with 8 of those and 1.18 s with none, at 97 and 94%. The two runs in the last row above had passed, on an
 earlier commit; the cause of the difference was not found. The worst windows lose 2% of their packets and have few refusals, probably because the burst window does not see slow uploads.
 
 Transport takes about 12% of a node's CPU time in the burst on 33 machines: 6% for system calls and 3% for AES. It was not tuned further.
