@@ -381,6 +381,7 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [An old disk brought back deleted lines after their query was erased](bugs/deletion/old-disk-after-an-erased-query.md)
 - [Old nodes double a resent import after a repair](bugs/deletion/old-nodes-double-import-after-repair.md)
 - [Omitted usage marked no row until the upgrade was finalized](bugs/deletion/omission-marked-no-row-before-finalization.md)
+- [A purge wrote each manifest page twice beside spare objects](bugs/deletion/purge-with-spare-objects.md)
 - [A push after the cancel period got 204, and was erased](bugs/deletion/push-after-cancel-period.md)
 - [A queued record outlasted the erasure of a WAL](bugs/deletion/queued-record-outlasted-erasure.md)
 - [A rebuild billed the lines of an abandoned object again](bugs/deletion/rebuild-billed-abandoned-lines-again.md)

@@ -84,38 +84,54 @@ func (p *Purger) PurgeTenant(ctx context.Context, job Job) (removedCount int64, 
 
 // purgeListedObjects continues after a conflict, because a missing object looks like one.
 func (p *tenantPurge) purgeListedObjects(ctx context.Context) (hasMore bool, conflict error) {
-	byCheck, hasMore, err := p.listObjects(ctx)
+	objects, hasMore, err := p.listObjects(ctx)
 	if err != nil {
 		return false, err
 	}
-	// A change that removes only checked objects keeps its additions checked.
-	for _, objects := range [][]catalog.Object{byCheck[false], byCheck[true]} {
-		for batch := range slices.Chunk(objects, objectsPerCommit) {
-			err := p.purgeObjects(ctx, batch)
-			if err != nil && !catalog.IsConflict(err) {
-				return false, err
-			}
-			conflict = cmp.Or(conflict, err)
+	for batch := range slices.Chunk(objects, objectsPerCommit) {
+		err := p.purgeBatch(ctx, batch)
+		if err != nil && !catalog.IsConflict(err) {
+			return false, err
 		}
+		conflict = cmp.Or(conflict, err)
 	}
 	return hasMore, conflict
 }
 
-// listObjects returns up to maxListedObjects objects that may have a deleted entry, by their IsChecked.
-func (p *tenantPurge) listObjects(ctx context.Context) (byCheck map[bool][]catalog.Object, hasMore bool, _ error) {
+// purgeBatch records all clean objects of batch in one commit. Spare objects share their pages with checked ones, so a
+// commit for each kind would write every page twice.
+func (p *tenantPurge) purgeBatch(ctx context.Context, batch []catalog.Object) (conflict error) {
+	var clean []catalog.Object
+	// A change that removes only checked objects keeps its additions checked.
+	for _, isChecked := range []bool{false, true} {
+		objects := slices.DeleteFunc(slices.Clone(batch), func(object catalog.Object) bool { return object.IsChecked != isChecked })
+		if len(objects) == 0 {
+			continue
+		}
+		unchanged, err := p.purgeObjects(ctx, objects)
+		if err != nil && !catalog.IsConflict(err) {
+			return err
+		}
+		clean, conflict = append(clean, unchanged...), cmp.Or(conflict, err)
+	}
+	obsoleteKeys, err := p.Store.RecordPurge(ctx, p.Tenant, clean)
+	return cmp.Or(err, p.Collector.DeleteAfter(ctx, obsoleteKeys, p.DeletionDelay), conflict)
+}
+
+// listObjects returns up to maxListedObjects objects that may have a deleted entry.
+func (p *tenantPurge) listObjects(ctx context.Context) (objects []catalog.Object, hasMore bool, _ error) {
 	manifest, err := p.Store.ReadManifest(ctx, p.Tenant)
 	if err != nil {
 		return nil, false, err
 	}
-	byCheck = map[bool][]catalog.Object{}
 	err = manifest.VisitObjects(ctx, p.Deletions.GetTimeRange(), func(object *catalog.Object) bool {
 		if !p.isDamaged[object.ID] && !object.IsPurged(p.Deletions) && (p.IsForced || !object.IsPurged(p.Deletions.SelectSettled(object.Section.TimeRange))) {
-			byCheck[object.IsChecked] = append(byCheck[object.IsChecked], *object)
+			objects = append(objects, *object)
 		}
-		hasMore = len(byCheck[false])+len(byCheck[true]) == maxListedObjects
+		hasMore = len(objects) == maxListedObjects
 		return !hasMore
 	})
-	return byCheck, hasMore, err
+	return objects, hasMore, err
 }
 
 // objectOutcome holds the results of merge.Merger.RemoveExcludedEntries.
@@ -125,11 +141,11 @@ type objectOutcome struct {
 	err           error
 }
 
-// purgeObjects replaces those of objects that have a deleted entry, and records that the others have none.
-func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object) error {
+// purgeObjects replaces those of objects that have a deleted entry, and returns the others with their new purge digests.
+func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object) (unchanged []catalog.Object, _ error) {
 	transaction, err := p.Store.Begin(ctx, p.Tenant)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	outcomes := make([]objectOutcome, len(objects))
 	concurrency := min(maxParallelObjects, p.Merger.GetExclusionConcurrency(objects))
@@ -141,11 +157,10 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 		}
 		return ctx.Err()
 	}); err != nil {
-		return err
+		return nil, err
 	}
 	change := catalog.Change{CheckPrecondition: p.CheckPrecondition, MeasureCredit: p.Merger.NewRemovalCredit(), PurgedRange: new(p.Deletions.GetTimeRange())}
 	change.Expired = slices.DeleteFunc(slices.Clone(p.Deletions), func(deletion model.Deletion) bool { return !deletion.IsRetention })
-	var unchanged []catalog.Object
 	var excludedCount int64
 	var conflict error
 	for index, outcome := range outcomes {
@@ -166,11 +181,10 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 	p.setDigests(unchanged)
 	if len(change.Remove) > 0 {
 		if err := p.Collector.CommitChange(ctx, transaction, change, p.DeletionDelay, func() { p.removedCount += excludedCount }); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	obsoleteKeys, err := p.Store.RecordPurge(ctx, p.Tenant, unchanged)
-	return cmp.Or(err, p.Collector.DeleteAfter(ctx, obsoleteKeys, p.DeletionDelay), conflict)
+	return unchanged, conflict
 }
 
 // checkLateEntries also reports an object that it cannot read.
