@@ -60,6 +60,8 @@ func TestLaggingReplicaGetsExcessOnlyWhenTheQuorumNeedsIt(t *testing.T) {
 				require.Equal(t, test.expectedSendCount, environment.sendCounts[lagging])
 
 				time.Sleep(time.Hour)
+				client.excessLags.mutex.Lock()
+				defer client.excessLags.mutex.Unlock()
 				require.Equal(t, 0, len(client.excessLags.startTimes))
 			})
 		})
