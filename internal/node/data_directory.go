@@ -32,8 +32,10 @@ func (n *node) openDisk(ctx context.Context, s *services) (*ingester.Disk, error
 		return disk, openErr
 	}
 	diskKey, err := nodekey.ReadDiskFingerprint(directory)
-	if diskKey == "" {
+	if err != nil {
 		return nil, errors.Join(openErr, err)
+	} else if diskKey == "" {
+		return n.openUnidentifiableDisk(ctx, s, openErr)
 	}
 	var clusterID string
 	var nodeID model.NodeID
@@ -52,6 +54,24 @@ func (n *node) openDisk(ctx context.Context, s *services) (*ingester.Disk, error
 		s.identity.ID = nodeID
 	}
 	return ingester.OpenDiskWithOwner(directory, clusterID, nodeID)
+}
+
+// openUnidentifiableDisk handles a directory that has lost its disk key too. If the node's ID has run as an ingester of this bucket, the
+// directory is most likely its own, and it catches up from its peers. Otherwise the result is openErr.
+func (n *node) openUnidentifiableDisk(ctx context.Context, s *services, openErr error) (*ingester.Disk, error) {
+	var holder ring.Holder
+	if err := n.retryStartStep(ctx, "find the owner of the data directory", func(ctx context.Context) (err error) {
+		holder, err = ring.ReadHolder(ctx, s.bucket, s.identity.ID)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if !holder.Node.Roles.Has(ring.RoleIngester) {
+		return nil, openErr
+	}
+	n.config.Logger.Error("no file shows the owner of the data directory; its records stay in quarantine until the node has caught up",
+		"directory", n.config.DataDirectory)
+	return ingester.OpenDiskWithQuarantine(n.config.DataDirectory)
 }
 
 // checkDirectoryOwner fails if the data directory belongs to another node or cluster, whatever the node's roles. If the

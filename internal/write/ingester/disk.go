@@ -73,6 +73,16 @@ func OpenDisk(directory string) (*Disk, error) { return OpenDiskWithOwner(direct
 // OpenDiskWithOwner is OpenDisk for a caller that has other proof of the owner after ErrUnknownOwner. clusterID and nodeID stand in
 // for the owner file, so the replicas keep their records, and catch up from both peers.
 func OpenDiskWithOwner(directory, clusterID string, nodeID model.NodeID) (*Disk, error) {
+	return openDisk(directory, func(disk *Disk) error {
+		if !disk.hasIdentityFile && disk.owner.ClusterID == "" && clusterID != "" {
+			disk.identity.ClusterID, disk.identity.NodeID = clusterID, nodeID
+		}
+		return nil
+	})
+}
+
+// openDisk calls resolveOwner under the directory's lock, before it checks the owner.
+func openDisk(directory string, resolveOwner func(*Disk) error) (*Disk, error) {
 	disk := &Disk{directory: directory, startToken: rand.Text()}
 	if err := (vfs.OS{}).MakeDirectory(directory); err != nil {
 		return nil, err
@@ -88,8 +98,8 @@ func OpenDiskWithOwner(directory, clusterID string, nodeID model.NodeID) (*Disk,
 	if err := disk.readIdentity(); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
-	if !disk.hasIdentityFile && disk.owner.ClusterID == "" && clusterID != "" {
-		disk.identity.ClusterID, disk.identity.NodeID = clusterID, nodeID
+	if err := resolveOwner(disk); err != nil {
+		return nil, errors.Join(err, disk.Close())
 	}
 	if err := disk.checkOrigin(); err != nil {
 		return nil, errors.Join(err, disk.Close())

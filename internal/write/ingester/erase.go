@@ -23,7 +23,12 @@ func (i *Ingester) FlushQueuedRecords(ctx context.Context) error {
 }
 
 // EraseRecords flushes the records that the node holds, and returns when no file of the WAL has one of them, or an earlier one.
-func (i *Ingester) EraseRecords(ctx context.Context) error { return i.log.Erase(ctx, i.Flush) }
+func (i *Ingester) EraseRecords(ctx context.Context) error {
+	if err := i.removeQuarantine(ctx); err != nil {
+		return err
+	}
+	return i.log.Erase(ctx, i.Flush)
+}
 
 // HasRecoveredRecords reports whether the start has found records in the WAL that the previous process may not have flushed.
 func (i *Ingester) HasRecoveredRecords() bool { return i.hasRecoveredRecords }

@@ -68,6 +68,7 @@ func (i *Ingester) Run(ctx context.Context) error {
 	i.startTask(i.watchDisk)
 	i.startTask(i.watchStalls)
 	i.startTask(i.publishPositions)
+	i.startTask(i.runQuarantineRemoval)
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	for i.background.Err() == nil {
