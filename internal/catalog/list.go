@@ -57,14 +57,37 @@ func (m *Manifest) ListLeadingObjects(ctx context.Context, timeRange model.TimeR
 }
 
 // VisitObjects calls visit for each object whose time range overlaps timeRange, until it returns false. It holds at most
-// maxParallelPageReads pages at once. The object is valid only during its call.
+// maxParallelPageReads pages at once. The object is immutable, and the caller may retain it, which retains its leaf.
 func (m *Manifest) VisitObjects(ctx context.Context, timeRange model.TimeRange, visit func(*Object) bool) error {
 	return m.VisitUnresolvedObjects(ctx, timeRange, nil, visit)
 }
 
+// Leaf is some objects of a manifest, in its order. They are immutable, so the caller may retain them.
+type Leaf struct {
+	// ID is equal in two leaves, of any versions of a manifest, only if they have the same Objects. It is zero for the
+	// objects that are in no leaf page, which any commit may change.
+	ID ObjectID
+	// TimeRange is the smallest range that contains the timestamps of Objects.
+	TimeRange model.TimeRange
+	Objects   []Object
+}
+
+// VisitLeaves calls visit for each leaf whose time range overlaps timeRange, until it returns false. A leaf may also have
+// objects outside timeRange. It copies no object, so a caller that remembers its work by Leaf.ID pays only for changes.
+func (m *Manifest) VisitLeaves(ctx context.Context, timeRange model.TimeRange, visit func(Leaf) bool) error {
+	return m.visitUnresolvedLeaves(ctx, timeRange, nil, visit)
+}
+
 func (m *Manifest) getPages(ctx context.Context, references []pageReference) ([]*page, error) {
 	pages := make([]*page, len(references))
-	err := m.store.environment.RunTasks(len(references), maxParallelPageReads, func(index int) (err error) {
+	var missingIndexes []int
+	for index, reference := range references {
+		if pages[index], _ = m.store.pages.GetIfPresent(reference.ID.formatKey(m.tenant, pageSuffix)); pages[index] == nil {
+			missingIndexes = append(missingIndexes, index)
+		}
+	}
+	err := m.store.environment.RunTasks(len(missingIndexes), maxParallelPageReads, func(task int) (err error) {
+		index := missingIndexes[task]
 		pages[index], err = m.getListedPage(ctx, references[index].ID)
 		return err
 	})

@@ -111,40 +111,56 @@ func (o *Object) GetRollup() *Rollup {
 
 // VisitUnresolvedObjects is VisitObjects without the pages and the objects for which resolve, which may be nil, returns true.
 // No object is described by two roll-ups for which it does.
-func (m *Manifest) VisitUnresolvedObjects(ctx context.Context, timeRange model.TimeRange, resolve RollupResolver, visit func(*Object) bool) (err error) {
+func (m *Manifest) VisitUnresolvedObjects(ctx context.Context, timeRange model.TimeRange, resolve RollupResolver, visit func(*Object) bool) error {
+	return m.visitUnresolvedLeaves(ctx, timeRange, resolve, func(leaf Leaf) bool {
+		for index := range leaf.Objects {
+			object := &leaf.Objects[index]
+			if object.Section.TimeRange.Overlaps(timeRange) && !resolve.resolvesObject(object) && !visit(object) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// visitUnresolvedLeaves is VisitLeaves without the pages for which resolve, which may be nil, returns true. It visits the
+// objects that their roll-ups exclude instead.
+func (m *Manifest) visitUnresolvedLeaves(ctx context.Context, timeRange model.TimeRange, resolve RollupResolver, visit func(Leaf) bool) error {
 	var unread, children []pageReference
-	var objects []Object
 	isStopped := false
-	visitPage := func(parent *page) {
-		objects, children = parent.appendOverlapping(objects[:0], children, timeRange)
-		for index := 0; index < len(objects) && !isStopped; index++ {
-			isStopped = !resolve.resolvesObject(&objects[index]) && !visit(&objects[index])
+	visitPage := func(content *page, reference pageReference) {
+		if len(content.Objects) > 0 && reference.TimeRange.Overlaps(timeRange) && !isStopped {
+			isStopped = !visit(Leaf{reference.ID, reference.TimeRange, content.Objects})
+		}
+		for _, child := range content.Children {
+			if child.TimeRange.Overlaps(timeRange) {
+				children = append(children, child)
+			}
 		}
 	}
 	visitRollup := func(child pageReference, rollup *Rollup) {
 		if rollup != nil && resolve(rollup, child.TimeRange) {
-			visitPage(&page{Objects: rollup.ExcludedObjects})
+			visitPage(&page{Objects: rollup.ExcludedObjects}, pageReference{TimeRange: GetTimeRange(rollup.ExcludedObjects)})
 		} else {
 			unread = append(unread, child)
 		}
 	}
-	for pages := []*page{&m.snapshot.Value.Tree}; len(pages) > 0; children = children[:0] {
-		for _, parent := range pages {
-			visitPage(parent)
-		}
+	tree := &m.snapshot.Value.Tree
+	for visitPage(tree, pageReference{TimeRange: GetTimeRange(tree.Objects)}); !isStopped && len(unread)+len(children) > 0; {
 		if resolve == nil || m.usesPageCopies {
 			unread = append(unread, children...)
-		} else if !isStopped {
-			err = m.store.visitRollups(ctx, m.tenant, children, visitRollup)
-		}
-		if err != nil || isStopped {
+		} else if err := m.store.visitRollups(ctx, m.tenant, children, visitRollup); err != nil || isStopped {
 			return err
 		}
-		count := min(len(unread), maxParallelPageReads)
-		if pages, err = m.getPages(ctx, unread[:count]); err != nil {
+		batch := unread[:min(len(unread), maxParallelPageReads)]
+		pages, err := m.getPages(ctx, batch)
+		if err != nil {
 			return err
 		}
-		unread = unread[count:]
+		unread, children = unread[len(batch):], children[:0]
+		for index, content := range pages {
+			visitPage(content, batch[index])
+		}
 	}
 	return nil
 }
