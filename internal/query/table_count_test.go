@@ -71,14 +71,18 @@ func (o *tableOptions) configureNode(config *query.Config) {
 	config.Tables.RegisterMethods(config.Server)
 }
 
-// countResults returns how often the tables have given each result.
+// countResults returns how often the tables have given each result, and how often each step has followed.
 func (o *tableOptions) countResults() map[string]int {
 	counts := map[string]int{}
 	for _, registry := range o.registries {
 		for _, family := range mustSucceed(registry.Gather()) {
 			for _, series := range family.GetMetric() {
 				if family.GetName() == "ringlog_querier_table_counts_total" {
-					counts[series.GetLabel()[0].GetValue()] += int(series.GetCounter().GetValue())
+					for _, label := range series.GetLabel() {
+						counts[label.GetValue()] += int(series.GetCounter().GetValue())
+					}
+				} else if family.GetName() == "ringlog_querier_count_restarts_total" {
+					counts["restart"] += int(series.GetCounter().GetValue())
 				}
 			}
 		}
@@ -126,7 +130,7 @@ func TestTableCountsEachEntryOnce(t *testing.T) {
 			resultCounts[result] += count
 		}
 	}
-	if t.Log(resultCounts); resultCounts["answered"] < resultCounts["refused"] || resultCounts["refused"] == 0 {
+	if t.Log(resultCounts); resultCounts["answered"] < resultCounts["compare"] || resultCounts["compare"] == 0 {
 		t.Errorf("expected that the tables answer most counts and refuse some, actual %v", resultCounts)
 	}
 }
@@ -212,7 +216,7 @@ func TestTableCountLeavesAnotherLevelToTheComparison(t *testing.T) {
 			} {
 				w.checkQuery(t, text, histogramSteps)
 			}
-			if counts := options.countResults(); counts["answered"] != 0 || counts["refused"] != 3 {
+			if counts := options.countResults(); counts["answered"] != 0 || counts["level"] != 3 {
 				t.Errorf("expected that the tables refuse all 3 counts, actual %v", counts)
 			}
 		})
@@ -253,5 +257,56 @@ func TestTableCountIsDiscardedIfASourceDisappears(t *testing.T) {
 		isArmed.Store(true)
 		w.sendPush(w.pushes[len(w.pushes)-1], 0, 1, 2)
 		w.checkQuery(t, histogramQuery, histogramSteps)
+	}
+}
+
+// Records are committed while a task waits for the tables, so that its second scan misses them.
+func TestTableCountKeepsItsBaseAfterACommit(t *testing.T) {
+	var w *metricWorld
+	var isArmed atomic.Bool
+	options := &tableOptions{}
+	options.router.interceptCall = func(method transport.Method, send func() ([]byte, error)) ([]byte, error) {
+		if method == transport.MethodAddCountRows && isArmed.CompareAndSwap(true, false) {
+			w.flushAll(0)
+			w.publishRun(0, runLayout{isChecked: true, objectEntries: 1000, options: block.FastOptions})
+		}
+		return send()
+	}
+	w = newTableWorld(t, options)
+	w.avoidComparisons()
+	w.sendPush(w.generatePush(1, 50*time.Second, time.Nanosecond), 0, 1)
+	w.sendPush(w.generatePush(1, 60*time.Second, time.Nanosecond), 0)
+	w.sendPush(w.pushes[3], 0)
+	isArmed.Store(true)
+	w.checkQuery(t, histogramQuery, histogramSteps)
+	if counts := options.countResults(); counts["replan"] != 1 || counts["restart"]+counts["compare"] != 0 {
+		t.Errorf("expected one replan, and neither a restart nor a comparison, actual %v", counts)
+	}
+}
+
+func TestTableCountOfALargeOverlayNeverComparesAfterAFailure(t *testing.T) {
+	for name, expected := range map[string]struct {
+		code status.Code
+		next string
+	}{"failed calls": {status.Unavailable, "retry"}, "too many rows": {status.TooLarge, "divide"}} {
+		t.Run(name, func(t *testing.T) {
+			options := &tableOptions{}
+			options.router.interceptCall = func(method transport.Method, send func() ([]byte, error)) ([]byte, error) {
+				if method == transport.MethodAddCountRows && options.countResults()[expected.next] < 3 {
+					return nil, status.Errorf(expected.code, "injected failure")
+				}
+				return send()
+			}
+			w := newTableWorld(t, options)
+			w.avoidComparisons()
+			for index := 0; index < 100; index += 5 {
+				w.sendPush(w.pushes[index], index%partitionCount)
+				w.sendPush(w.generatePush(2, time.Duration(index)*time.Second, time.Nanosecond), 0, 1)
+			}
+			w.checkQuery(t, histogramQuery, histogramSteps)
+			if counts := options.countResults(); counts[expected.next] != 3 || counts["compare"] != 0 {
+				t.Errorf("expected %q 3 times and no comparison, actual %v", expected.next, counts)
+			}
+		})
 	}
 }

@@ -10,38 +10,54 @@ import (
 	"ringlog/internal/query/plan"
 )
 
-// SelectBase returns objects of sources that share no entry with each other.
+// SelectBase returns objects of sources that share no entry with each other, and the other sources in their order.
 //
 // Besides the checked objects, it takes each sorted run that overlaps none of them in time, and has more entries than all
 // other sources that it overlaps. Each run counts whole, so two such runs cannot overlap: each would be larger than the
 // other. A smaller run would not save fingerprints, since the sources around it would have to be probed against it.
-func SelectBase(sources []plan.Source) []plan.Source {
-	var checked []plan.Source
-	var groups [][]plan.Source
+func SelectBase(sources []plan.Source) (base, others []plan.Source) {
 	runs := map[uint64][]plan.Source{}
 	for _, source := range sources {
-		switch section := source.Section; {
-		case section == nil || section.Object == nil:
-			groups = append(groups, []plan.Source{source})
-		case section.Object.IsChecked:
-			checked = append(checked, source)
-		default:
+		if source.IsChecked() {
+			base = append(base, source)
+			continue
+		}
+		others = append(others, source)
+		if section := source.Section; section != nil && section.Object != nil {
 			runs[section.Object.SortedRun] = append(runs[section.Object.SortedRun], source)
 		}
 	}
 	if len(runs) == 0 {
-		return checked
+		return base, others
 	}
-	checkedEntries := newOverlapCounter(slices.Collect(slices.Chunk(checked, 1)))
-	uncheckedEntries := newOverlapCounter(slices.AppendSeq(groups, maps.Values(runs)))
-	base := checked
+	// Only the sources that overlap a run matter. A large tenant has few runs, and 100,000 checked objects and records.
+	runsRange := model.EmptyTimeRange
 	for _, run := range runs {
-		timeRange := plan.GetTimeRange(run)
-		if checkedEntries.countOverlapping(timeRange) == 0 && 2*plan.CountEntries(run) > uncheckedEntries.countOverlapping(timeRange) {
-			base = append(base, run...)
+		runsRange = runsRange.Union(plan.GetTimeRange(run))
+	}
+	var checkedGroups, uncheckedGroups [][]plan.Source
+	for index, source := range sources {
+		switch {
+		case !source.GetTimeRange().Overlaps(runsRange):
+		case source.IsChecked():
+			checkedGroups = append(checkedGroups, sources[index:index+1])
+		case source.Section == nil || source.Section.Object == nil:
+			uncheckedGroups = append(uncheckedGroups, sources[index:index+1])
 		}
 	}
-	return base
+	checkedEntries := newOverlapCounter(checkedGroups)
+	uncheckedEntries := newOverlapCounter(slices.AppendSeq(uncheckedGroups, maps.Values(runs)))
+	maps.DeleteFunc(runs, func(_ uint64, run []plan.Source) bool {
+		timeRange := plan.GetTimeRange(run)
+		return checkedEntries.countOverlapping(timeRange) > 0 ||
+			2*plan.CountEntries(run) <= uncheckedEntries.countOverlapping(timeRange)
+	})
+	for _, run := range runs {
+		base = append(base, run...)
+	}
+	return base, slices.DeleteFunc(others, func(source plan.Source) bool {
+		return source.Section != nil && source.Section.Object != nil && runs[source.Section.Object.SortedRun] != nil
+	})
 }
 
 // timeBound is the first or the last timestamp of a group of sources.

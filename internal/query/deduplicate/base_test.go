@@ -26,7 +26,10 @@ func TestBaseObjectsShareNoEntry(t *testing.T) {
 				}})
 			}
 		}
-		base := SelectBase(sources)
+		base, others := SelectBase(sources)
+		if len(base)+len(others) != len(sources) {
+			t.Fatalf("seed %d: %d sources were divided into %d and %d", seed, len(sources), len(base), len(others))
+		}
 		for index, source := range base {
 			first := source.Section.Object
 			if !first.IsChecked {

@@ -43,8 +43,10 @@ func (s *Service) sumPart(ctx context.Context, tracker *snapshot.Tracker, parame
 	query := sum.query
 	return s.metrics.ComputeSum(ctx, query, tracker, metrics.SumRequest{
 		Scope: parameters.Cell, Parameters: encoded, Sum: sum,
-		AddBase: func(ctx context.Context, base []plan.Source, update func(func() error) error) error {
-			return scatterProjection(ctx, query, parameters, base, func(_ []int, result *valueResult) error {
+		AddBase: func(ctx context.Context, base []plan.Source, cell wire.Cell, update func(func() error) error) error {
+			cellParameters := *parameters
+			cellParameters.Cell = cell
+			return scatterProjection(ctx, query, &cellParameters, base, func(_ []int, result *valueResult) error {
 				return update(func() error { return sum.addResult(*result) })
 			})
 		},

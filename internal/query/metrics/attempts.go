@@ -19,8 +19,7 @@ import (
 
 // getTieCell returns the part of the cell that its sources occupy, and whether their attempts are to be compared.
 func (o overlay) getTieCell() (cell wire.Cell, isComparable bool) {
-	cell = o.cell
-	cell.TimeRange = plan.GetTimeRange(o.sources).Intersect(cell.TimeRange)
+	cell = o.getOccupiedCell()
 	isOneKey := bytes.Equal(cell.Keys.To, append(slices.Clip(cell.Keys.From), 0))
 	return cell, isOneKey && cell.TimeRange.Min == cell.TimeRange.Max && o.shard.BitCount == 0 && len(o.shard.Origins) == 0
 }

@@ -68,10 +68,9 @@ func (c *cellQuery) setSnapshot(listed *snapshot.Snapshot) error {
 	if listed == c.listed {
 		return nil
 	}
-	sources := listSources(listed)
-	others := c.omitBase(sources)
-	if len(others)+len(c.base) != len(sources) {
-		return errBaseReplaced
+	others, err := c.listOverlay(listed)
+	if err != nil {
+		return err
 	}
 	c.listed, c.sources = listed, selectSources(others, c.cell)
 	isListed := map[plan.SourceKey]bool{}
@@ -105,7 +104,7 @@ func (c *cellQuery) runSteps(ctx context.Context) error {
 		c.shard.Origins = unequalOrigins
 	}
 	c.releaseResults()
-	probed := selectSources(c.base, c.cell)
+	probed := selectSources(c.base, c.getOccupiedCell())
 	if err := c.listFingerprints(ctx, probed); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -31,8 +32,6 @@ const (
 	columnSpeedup = 16
 )
 
-var errBaseReplaced = errors.New("an object of the base has left the manifest")
-
 // mergedAggregate is an aggregate on the coordinator: a *logql.Partial or a Sum.
 type mergedAggregate interface {
 	Size() int64
@@ -52,8 +51,12 @@ type leafQuery struct {
 	dependsOnOrder, isLight bool
 
 	tracker *snapshot.Tracker
+	// addBase adds the entries that objects, which share none, have in cell to total.
+	addBase func(ctx context.Context, objects []plan.Source, cell wire.Cell) error
 	base    []plan.Source
-	isBase  map[plan.SourceKey]bool
+	// replanMutex guards replanned, the last result of listOverlay.
+	replanMutex sync.Mutex
+	replanned   overlay
 	// cellSlots bounds the cells that are in progress.
 	cellSlots *semaphore.Weighted
 	// reservedBytes is the memory of the query.
@@ -82,7 +85,10 @@ func (s *Service) aggregateLeafPart(
 		l.newPartial = func() *logql.Partial { return leaf.NewPartial(name.Steps, limits) }
 		total, duplicates := l.newPartial(), l.newPartial()
 		l.total, l.duplicates = total, duplicates
-		err := l.aggregateScope(ctx, scope, func(ctx context.Context, scope wire.Cell) error { return l.aggregateBase(ctx, leaf, scope) })
+		l.addBase = func(ctx context.Context, objects []plan.Source, cell wire.Cell) error {
+			return l.aggregateBase(ctx, leaf, objects, cell)
+		}
+		err := l.aggregateScope(ctx, scope)
 		if err == nil {
 			err = l.updatePartials(ctx, duplicates.Size(), func() error { return total.RemoveDuplicates(duplicates) })
 		}
@@ -94,32 +100,26 @@ func (s *Service) aggregateLeafPart(
 
 func (s *Service) newLeafQuery(query *plan.Query, tracker *snapshot.Tracker) *leafQuery {
 	return &leafQuery{
-		Service: s, query: query, tracker: tracker, isBase: map[plan.SourceKey]bool{}, cellSlots: semaphore.NewWeighted(maxConcurrentCells),
+		Service: s, query: query, tracker: tracker, cellSlots: semaphore.NewWeighted(maxConcurrentCells),
 		checkpoint: new(func() error),
 	}
 }
 
-// aggregateScope chooses the base, and fills l.total and l.duplicates. aggregateBase adds l.base to l.total.
-func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggregateBase func(context.Context, wire.Cell) error) error {
-	listed := l.tracker.GetSnapshot()
-	sources := listSources(listed)
-	if !l.dependsOnOrder {
-		l.base = deduplicate.SelectBase(sources)
+// aggregateScope chooses the base, and fills l.total and l.duplicates.
+func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell) error {
+	whole := overlay{cell: scope, listed: l.tracker.GetSnapshot()}
+	if whole.sources = listSources(whole.listed); !l.dependsOnOrder {
+		l.base, whole.sources = deduplicate.SelectBase(whole.sources)
 	}
-	for _, source := range l.base {
-		l.isBase[source.GetKey()] = true
-	}
+	base := l.base
 	group, groupContext := recovery.NewGroup(ctx)
-	group.Go(func() error {
-		if err := aggregateBase(groupContext, scope); err != nil {
-			return cmp.Or(l.tracker.HandleFailure(groupContext, listed, err), errBaseReplaced)
-		}
-		return nil
-	})
-	group.Go(func() error {
-		return l.aggregateUncommitted(groupContext, overlay{cell: scope, listed: listed, sources: l.omitBase(sources)})
-	})
-	return group.Wait()
+	group.Go(func() error { return l.aggregateBaseObjects(groupContext, whole.listed, base, scope) })
+	group.Go(func() error { return l.aggregateUncommitted(groupContext, whole) })
+	err := group.Wait()
+	if errors.Is(err, errBaseReplaced) {
+		l.metrics.restarts.Inc()
+	}
+	return err
 }
 
 // SelectCountedObjects returns a plan.ScopeVisitor.IsNeeded that omits spare objects (I14), unless the result depends on which
@@ -130,46 +130,32 @@ func SelectCountedObjects(dependsOnOrder bool) func(*catalog.Object) bool {
 	}
 }
 
-// listSources is plan.ListSources, but appends the checked objects in no order. Sorting those of a large tenant would take a
-// third of the time before its first task starts.
-func listSources(listed *snapshot.Snapshot) []plan.Source {
-	others := snapshot.Snapshot{Records: listed.Records, Sections: map[string]*snapshot.Section{}}
-	checked := make([]plan.Source, 0, len(listed.Sections))
-	for key, section := range listed.Sections {
-		if section.Object != nil && section.Object.IsChecked {
-			checked = append(checked, plan.Source{Section: section})
-		} else {
-			others.Sections[key] = section
-		}
+// aggregateBaseObjects adds the entries that objects of listed have in cell to l.total.
+func (l *leafQuery) aggregateBaseObjects(ctx context.Context, listed *snapshot.Snapshot, objects []plan.Source,
+	cell wire.Cell,
+) error {
+	defer l.metrics.observePhase("base", time.Now())
+	if err := l.addBase(ctx, objects, cell); err != nil {
+		return cmp.Or(l.tracker.HandleFailure(ctx, listed, err), errBaseReplaced)
 	}
-	return append(plan.ListSources(&others), checked...)
+	return nil
 }
 
-func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {
-	others := make([]plan.Source, 0, max(len(sources)-len(l.base), 0))
-	for _, source := range sources {
-		if source.Record != nil || !l.isBase[source.GetKey()] {
-			others = append(others, source)
-		}
-	}
-	return others
-}
-
-func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, scope wire.Cell) error {
+func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, base []plan.Source, scope wire.Cell) error {
 	usesSummaries := leaf.CountsColumns()
 	hasLineFilter := leaf.NewScanOptions(scope.Keys, scope.TimeRange).LineFilter != nil
 	minBatchWeight := int64(plan.DefaultMinBatchWeight)
-	if usesSummaries && needsNoHeads(leaf, l.base) {
+	if usesSummaries && needsNoHeads(leaf, base) {
 		minBatchWeight *= summarySpeedup
 	} else if !usesSummaries && leaf.Pipeline.IsColumnar() {
 		minBatchWeight *= columnSpeedup
 	}
 	return scatterScans(ctx, l.query, plan.Job[scanParameters, scanResult]{
-		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries, MinBatchWeight: minBatchWeight,
+		Procedure: scanProcedure, Sources: base, IsLight: usesSummaries, MinBatchWeight: minBatchWeight,
 		Prepare: func(indexes []int, _ int) *scanParameters {
 			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers, IsBase: true}
 			for _, index := range indexes {
-				object := l.base[index].Section.Object
+				object := base[index].Section.Object
 				if usesSummaries {
 					parameters.Summaries = append(parameters.Summaries, block.Extent{Offset: object.SummaryOffset, Length: object.SummaryLength})
 				} else if hasLineFilter {

@@ -22,8 +22,8 @@
 // (attempts.go), and is divided into shards.
 //
 // The base is chosen once, from one manifest root. After a flush or a publication, the overlay is whatever the new snapshot
-// has besides that base, checked or not, so no sum of the base is lost or repeated (T12). The leaf starts again only if an
-// object of its base has left the manifest.
+// has besides that base, checked or not, so no sum of the base is lost or repeated (T12). The tables need a base of their
+// root, so for them the new checked objects join the base. The leaf starts again only if an object of its base has left the manifest.
 //
 // Such a replan can add entries. So a query with several leaves or passes takes all of its snapshots from one snapshot.View, and
 // after a replan scans the time range of its records again. Passes start again altogether.
@@ -35,7 +35,6 @@ import (
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ringlog/internal/logql"
 	"ringlog/internal/logql/metric"
@@ -109,17 +108,15 @@ type Service struct {
 	CellBytes int64
 	// MaxComparedObjects is the size of a base up to which a comparison replaces a wait for the tables. Tests lower it too.
 	MaxComparedObjects int
-	tableCounts        *prometheus.CounterVec
+	metrics            serviceMetrics
 }
 
 // NewService returns a service whose queries run on coordinator.
 func NewService(coordinator *plan.Coordinator, config Config) *Service {
 	cellBytes := min(config.Memory.GetMaxBytes(memory.Aggregate)/(4*maxConcurrentCells), maxCellBytes)
-	tableCounts := promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
-		Name: "ringlog_querier_table_counts_total", Help: "Counts that asked the tables for copies, by result: answered, unavailable, refused or stale.",
-	}, []string{"result"})
 	return &Service{
-		coordinator: coordinator, config: config, CellBytes: cellBytes, MaxComparedObjects: defaultMaxComparedObjects, tableCounts: tableCounts,
+		coordinator: coordinator, config: config, CellBytes: cellBytes, MaxComparedObjects: defaultMaxComparedObjects,
+		metrics: newServiceMetrics(config.Registerer),
 	}
 }
 

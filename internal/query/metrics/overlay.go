@@ -56,6 +56,11 @@ func (l *leafQuery) aggregateOverlay(ctx context.Context, whole overlay) error {
 	return group.Wait()
 }
 
+// getOccupiedCell returns the part of the cell within the time range of the sources.
+func (o overlay) getOccupiedCell() wire.Cell {
+	return wire.Cell{Keys: o.cell.Keys, TimeRange: plan.GetTimeRange(o.sources).Intersect(o.cell.TimeRange)}
+}
+
 func (o overlay) restrictTo(cell wire.Cell, shard deduplicate.Shard) overlay {
 	return overlay{cell, shard, o.listed, selectSources(o.sources, cell)}
 }
@@ -91,7 +96,7 @@ func (o overlay) halveCell(middleKey model.StreamKey) (halves [2]wire.Cell, isDi
 // halveTime also returns the number of entries of the sources that are in both halves, or math.MaxInt64 if all entries of the
 // cell have one timestamp.
 func (o overlay) halveTime() (halves [2]wire.Cell, spanningCount int64) {
-	occupied := plan.GetTimeRange(o.sources).Intersect(o.cell.TimeRange)
+	occupied := o.getOccupiedCell().TimeRange
 	if occupied.Min >= occupied.Max {
 		return halves, math.MaxInt64
 	}

@@ -38,8 +38,9 @@ type SumRequest struct {
 	// Parameters is passed to Config.NewSum on the workers. It must not be empty.
 	Parameters []byte
 	Sum        Sum
-	// AddBase adds all entries of base, whose objects share none. It changes Sum only in a function that it passes to update.
-	AddBase func(ctx context.Context, base []plan.Source, update func(func() error) error) error
+	// AddBase adds the entries in cell of base, whose objects share none. It changes Sum only in a function that it
+	// passes to update.
+	AddBase func(ctx context.Context, base []plan.Source, cell wire.Cell, update func(func() error) error) error
 }
 
 // duplicateSum subtracts from a Sum what is merged into it.
@@ -55,9 +56,10 @@ func (s *Service) ComputeSum(ctx context.Context, query *plan.Query, tracker *sn
 		l := s.newLeafQuery(query, tracker)
 		l.sumParameters, l.isLight = request.Parameters, true
 		l.total, l.duplicates = request.Sum, duplicateSum{request.Sum}
-		err := l.aggregateScope(ctx, request.Scope, func(ctx context.Context, _ wire.Cell) error {
-			return request.AddBase(ctx, l.base, func(update func() error) error { return l.updatePartials(ctx, 0, update) })
-		})
+		l.addBase = func(ctx context.Context, objects []plan.Source, cell wire.Cell) error {
+			return request.AddBase(ctx, objects, cell, func(update func() error) error { return l.updatePartials(ctx, 0, update) })
+		}
+		err := l.aggregateScope(ctx, request.Scope)
 		if !errors.Is(err, errBaseReplaced) {
 			return err
 		}

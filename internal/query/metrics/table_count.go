@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -12,8 +13,8 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
-	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
+	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
 
@@ -21,76 +22,119 @@ import (
 // Comparing those would pass each entry through the coordinator, and rebuild lines of all those objects. So each task
 // asks the tenant's tables which of its entries are copies, and the overlay takes one round trip.
 //
-// The tables refuse what they cannot answer exactly, and then the comparison of cell.go runs instead. It also has the
-// entries before their horizon. A comparison with few objects is faster than a failover or a repetition, so it also
-// replaces those.
+// The comparison of cell.go has what the tables can never answer, such as the entries before their horizon. A failure
+// that passes selects it only for a small overlay: a costlier fallback would sustain the overload that caused it.
 
 const (
-	// tableBeginTimeout is how long one attempt waits for a table that is still loading its rows.
-	tableBeginTimeout = 500 * time.Millisecond
+	// quickBeginTimeout is how long a count with a cheap comparison waits for a table.
+	quickBeginTimeout = 500 * time.Millisecond
 	// tableFailoverTimeout covers the replacement of a table node and the loading of its successor.
-	tableFailoverTimeout = 15 * time.Second
+	tableFailoverTimeout = 20 * time.Second
 	tableRetryDelay      = 200 * time.Millisecond
-	// maxTableScanCount bounds the scans of one overlay whose rows the tables refuse.
-	maxTableScanCount = 2
-	// defaultMaxComparedObjects is the default of Service.MaxComparedObjects.
+	// A comparison is cheap up to Service.MaxComparedObjects, by default defaultMaxComparedObjects, and up to
+	// comparedEntriesPerObject times as many entries of the overlay.
 	defaultMaxComparedObjects = 512
+	comparedEntriesPerObject  = 512
+	// minTableBatchWeight is Job.MinBatchWeight of sources whose lines are read. Each task calls every table.
+	minTableBatchWeight = 64 << 20
+	// minLightTableBatchWeight is for other sources, whose lines are still hashed.
+	minLightTableBatchWeight = 2 << 20
 )
 
-var (
-	errTablesUnavailable = errors.New("a table cannot begin the count")
-	errTablesRefused     = errors.New("the tables cannot answer the count")
+// tableRefusal is the reason why the tables have not answered a count. It is also the label of a metric.
+type tableRefusal string
+
+const (
+	// refusalUnavailable means that a call of a table has failed.
+	refusalUnavailable tableRefusal = "unavailable"
+	// refusalStale means that a source has disappeared.
+	refusalStale tableRefusal = "stale"
+	// refusalManyRows means that the rows exceed the memory of a table.
+	refusalManyRows tableRefusal = "many_rows"
+	// refusalHorizon means that the whole time range precedes the horizon.
+	refusalHorizon tableRefusal = "horizon"
+	// refusalLevel means that two copies of an entry have different levels.
+	refusalLevel tableRefusal = "level"
+	// refusalManySeries means that the results of the tasks exceed the coordinator's memory.
+	refusalManySeries tableRefusal = "many_series"
 )
 
-// aggregateUncommitted is aggregateOverlay, but first lets the tables decide what they can.
-func (l *leafQuery) aggregateUncommitted(ctx context.Context, whole overlay) error {
-	tableCell := wire.Cell{Keys: whole.cell.Keys, TimeRange: l.getTableRange(whole)}
-	if tableCell.TimeRange.IsEmpty() {
-		return l.aggregateOverlay(ctx, whole)
-	}
-	isComparisonCostly := func() bool { return len(selectSources(l.base, tableCell)) > l.MaxComparedObjects }
-	for deadline, scanCount := time.Now().Add(tableFailoverTimeout), 0; ; {
-		start, err := l.countThroughTables(ctx, whole, tableCell.TimeRange)
-		_, isStale := errors.AsType[*snapshot.StaleError](err)
-		result, isRepeatable := "refused", false
-		switch {
+func (r tableRefusal) Error() string { return "the tables cannot answer the count: " + string(r) }
+
+// aggregateUncommitted is aggregateOverlay, but first lets the tables decide what they can, newest entries first.
+func (l *leafQuery) aggregateUncommitted(ctx context.Context, remaining overlay) error {
+	deadline, maxDuration := time.Now().Add(tableFailoverTimeout), uint64(math.MaxUint64)
+	for len(remaining.sources) > 0 {
+		probed := selectSources(l.base, remaining.getOccupiedCell())
+		timeRange := l.getTableRange(remaining, probed)
+		if timeRange.IsEmpty() {
+			break
+		}
+		isDivided := uint64(timeRange.Max-timeRange.Min) > maxDuration
+		if isDivided {
+			timeRange.Min = timeRange.Max - int64(maxDuration)
+		}
+		isComparisonCheap := len(probed) <= l.MaxComparedObjects &&
+			plan.CountEntries(remaining.sources) <= int64(l.MaxComparedObjects)*comparedEntriesPerObject
+		start, err := l.countThroughTables(ctx, remaining, timeRange, isComparisonCheap)
+		refusal, isRefused := errors.AsType[tableRefusal](err)
+		countResult := func(next string) { l.metrics.tableCounts.WithLabelValues(string(refusal), next).Inc() }
+		switch duration := uint64(timeRange.Max - timeRange.Min); {
 		case err == nil:
-			if l.tableCounts.WithLabelValues("answered").Inc(); start == math.MinInt64 {
+			if l.metrics.tableCounts.WithLabelValues("answered", "none").Inc(); start == math.MinInt64 {
 				return nil
 			}
-			whole.cell.TimeRange.Max = start - 1
-			return l.aggregateOverlay(ctx, whole.restrictTo(whole.cell, whole.shard))
-		case isStale:
-			result = "stale"
-		case errors.Is(err, errTablesUnavailable):
-			result, isRepeatable = "unavailable", time.Now().Before(deadline)
-		case errors.Is(err, errTablesRefused):
-			scanCount++
-			isRepeatable = scanCount < maxTableScanCount
-		default:
+			remaining.cell.TimeRange.Max, deadline = start-1, time.Now().Add(tableFailoverTimeout)
+			remaining = remaining.restrictTo(remaining.cell, remaining.shard)
+			if !isDivided || start > timeRange.Min {
+				return l.compareOverlay(ctx, remaining)
+			}
+		case !isRefused:
 			return err
-		}
-		switch l.tableCounts.WithLabelValues(result).Inc(); {
-		case !isStale && !isRepeatable || !isComparisonCostly():
-			return l.aggregateOverlay(ctx, whole)
-		case isStale:
-			// The record is now in a checked object, which only a new base and a new count can include.
-			return cmp.Or(l.tracker.HandleFailure(ctx, whole.listed, err), errBaseReplaced)
-		case !wait.Sleep(ctx, tableRetryDelay):
-			return context.Cause(ctx)
+		case refusal == refusalStale && !isComparisonCheap:
+			// The record is now in a checked object, and the count needs a root with that.
+			countResult("replan")
+			if err := l.tracker.HandleFailure(ctx, remaining.listed, err); err != nil {
+				return err
+			}
+			if remaining, err = l.extendBase(ctx, remaining); err != nil {
+				return err
+			}
+		case refusal == refusalManyRows && !isComparisonCheap && duration > uint64(time.Second):
+			countResult("divide")
+			maxDuration = duration / 2
+		case refusal != refusalUnavailable || isComparisonCheap:
+			countResult("compare")
+			return l.compareOverlay(ctx, remaining)
+		case time.Now().After(deadline):
+			countResult("fail")
+			return status.Errorf(status.Unavailable, "no answer for %s: %s; retry later", tableFailoverTimeout, err.Error())
+		default:
+			if countResult("retry"); !wait.Sleep(ctx, tableRetryDelay) {
+				return context.Cause(ctx)
+			}
 		}
 	}
+	return l.compareOverlay(ctx, remaining)
+}
+
+func (l *leafQuery) compareOverlay(ctx context.Context, whole overlay) error {
+	if len(whole.sources) > 0 {
+		defer l.metrics.observePhase("comparison", time.Now())
+	}
+	return l.aggregateOverlay(ctx, whole)
 }
 
 // getTableRange returns the part of whole for which the tables may be asked. It is empty unless the tenant is large.
-func (l *leafQuery) getTableRange(whole overlay) model.TimeRange {
+// probed has the objects of the base that overlap the sources of whole.
+func (l *leafQuery) getTableRange(whole overlay, probed []plan.Source) model.TimeRange {
 	manifest := whole.listed.GetManifest()
 	if l.dependsOnOrder || manifest == nil || l.config.UsesTables == nil || !l.config.UsesTables() {
 		return model.EmptyTimeRange
 	}
-	timeRange := plan.GetTimeRange(whole.sources).Intersect(whole.cell.TimeRange).Intersect(l.config.Tables.GetMaxTimeRange(manifest))
+	timeRange := whole.getOccupiedCell().TimeRange.Intersect(l.config.Tables.GetMaxTimeRange(manifest))
 	isLarge := slices.ContainsFunc(whole.sources, func(source plan.Source) bool { return source.Record != nil && source.Record.ID.IsLargeTenantObject() })
-	for _, source := range l.base {
+	for _, source := range probed {
 		object := source.Section.Object
 		if !object.Section.TimeRange.Overlaps(timeRange) {
 			continue
@@ -132,15 +176,26 @@ func compareRecords(a, b *quorum.ListedRecord) int {
 
 // countThroughTables adds the entries of whole from start on, which is in timeRange. After an error that aggregateUncommitted
 // recovers from, it has added none: a source that was not read completely may have been chosen to count a copy.
-func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeRange model.TimeRange) (start int64, _ error) {
-	beginContext, cancel := context.WithTimeout(ctx, tableBeginTimeout)
+func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeRange model.TimeRange,
+	isComparisonCheap bool,
+) (start int64, _ error) {
+	beginTimeout, beginTime := tableCallTimeout, time.Now()
+	if isComparisonCheap {
+		beginTimeout = quickBeginTimeout
+	}
+	beginContext, cancel := context.WithTimeout(ctx, beginTimeout)
 	defer cancel()
 	running, err := l.config.Tables.BeginCount(beginContext, l.query.GetTenant(), whole.listed.GetManifest(), timeRange)
 	defer func() { go l.config.Tables.EndCount(ctx, &running) }()
-	if err != nil {
-		return 0, errTablesUnavailable
+	if l.metrics.observePhase("table_begin", beginTime); err != nil {
+		return 0, cmp.Or(context.Cause(ctx), fmt.Errorf("%w: %s", refusalUnavailable, err.Error()))
 	} else if running.TimeRange.IsEmpty() {
-		return 0, errTablesRefused
+		return 0, refusalHorizon
+	}
+	defer l.metrics.observePhase("table_rows", time.Now())
+	minBatchWeight := int64(minTableBatchWeight)
+	if l.isLight {
+		minBatchWeight = minLightTableBatchWeight
 	}
 	whole.cell.TimeRange = running.TimeRange
 	sources := selectSources(whole.sources, whole.cell)
@@ -149,7 +204,7 @@ func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeR
 	var heldBytes int64
 	defer func() { l.reservedBytes.Add(-heldBytes) }()
 	err = plan.Scatter(ctx, l.query, plan.Job[tableParameters, tableResult]{
-		Procedure: tableProcedure, Sources: sources, IsLight: l.isLight,
+		Procedure: tableProcedure, Sources: sources, IsLight: l.isLight, MinBatchWeight: minBatchWeight,
 		Prepare: func(indexes []int, _ int) *tableParameters {
 			return &tableParameters{Leaf: l.name, Sum: l.sumParameters, Cell: whole.cell, Count: running, SourceIndexes: slices.Sorted(slices.Values(indexes))}
 		},
@@ -157,15 +212,21 @@ func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeR
 			if result.LimitMessage != "" {
 				return metric.NewLimitError("%s", result.LimitMessage)
 			}
+			if result.Refusal != "" {
+				return result.Refusal
+			}
 			// Many partials may each have all series. The comparison divides such a cell.
 			size := int64(len(result.Partial) + len(result.Duplicates))
-			if result.IsRefused || len(results) > 0 && heldBytes+size > maxConcurrentCells*l.CellBytes {
-				return errTablesRefused
+			if len(results) > 0 && heldBytes+size > maxConcurrentCells*l.CellBytes {
+				return refusalManySeries
 			}
 			results, heldBytes = append(results, result), heldBytes+size
 			return l.reserveMemory(size)
 		},
 	})
+	if _, isStale := errors.AsType[*snapshot.StaleError](err); isStale {
+		return 0, fmt.Errorf("%w: %w", refusalStale, err)
+	}
 	for index := 0; err == nil && index < len(results); index++ {
 		if err = l.mergePartial(ctx, l.total, results[index].Partial); err == nil && results[index].Duplicates != nil {
 			err = l.mergePartial(ctx, l.duplicates, results[index].Duplicates)

@@ -25,11 +25,11 @@ const tableProcedure wire.Procedure[tableParameters, tableResult] = transport.Pr
 
 const (
 	// A task sends its rows when it has maxPendingRows, each of which takes pendingRowBytes until the reply.
-	maxPendingRows, pendingRowBytes = 16 << 10, 112
+	maxPendingRows, pendingRowBytes = 64 << 10, 112
 	// copyPositionBytes is the memory of a copy until the second scan.
 	copyPositionBytes = 8
-	// tableCallTimeout is how long a task waits for a table.
-	tableCallTimeout = 2 * time.Second
+	// tableCallTimeout is how long a count waits for a table. A machine that loses half of its CPU time takes up to 2 s.
+	tableCallTimeout = 4 * time.Second
 )
 
 type tableParameters struct {
@@ -46,9 +46,9 @@ type tableResult struct {
 	// Partial has all entries, and Duplicates, unless it is empty, those that are counted elsewhere.
 	Partial    []byte `cbor:"1,keyasint,omitempty"`
 	Duplicates []byte `cbor:"2,keyasint,omitempty"`
-	// IsRefused stands for errTablesRefused. It and LimitMessage, which is as in scanResult, replace the other fields.
-	IsRefused    bool   `cbor:"3,keyasint,omitempty"`
-	LimitMessage string `cbor:"4,keyasint,omitempty"`
+	// Refusal and LimitMessage, which is as in scanResult, replace the other fields.
+	Refusal      tableRefusal `cbor:"3,keyasint,omitempty"`
+	LimitMessage string       `cbor:"4,keyasint,omitempty"`
 }
 
 // sentBlock is a block of which a task has sent rows to the tables.
@@ -86,11 +86,11 @@ type rowPosition struct{ block, row uint32 }
 
 func runTableTask(ctx context.Context, task *worker.Task, parameters *tableParameters, config Config) (tableResult, error) {
 	result, err := (&tableTask{task: task, parameters: parameters, config: config}).computeResult(ctx)
-	switch {
-	case metric.IsLimitError(err):
+	if metric.IsLimitError(err) {
 		return tableResult{LimitMessage: err.Error()}, nil
-	case errors.Is(err, errTablesRefused):
-		return tableResult{IsRefused: true}, nil
+	}
+	if refusal, isRefused := errors.AsType[tableRefusal](err); isRefused {
+		return tableResult{Refusal: refusal}, nil
 	}
 	return result, err
 }
@@ -233,10 +233,14 @@ func (t *tableTask) sendPendingRows(ctx context.Context) error {
 	if err := t.task.RunBlocking(ctx, func() (err error) {
 		callContext, cancel := context.WithTimeout(ctx, tableCallTimeout)
 		defer cancel()
-		if kinds, err = t.config.Tables.AddCountRows(callContext, &t.parameters.Count, t.pending, t.pendingSources); err != nil {
-			return cmp.Or(context.Cause(ctx), errTablesRefused)
+		kinds, err = t.config.Tables.AddCountRows(callContext, &t.parameters.Count, t.pending, t.pendingSources)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return context.Cause(ctx)
+		case status.GetCode(err) == status.TooLarge:
+			return refusalManyRows
 		}
-		return nil
+		return refusalUnavailable
 	}); err != nil {
 		return err
 	}
@@ -247,7 +251,7 @@ func (t *tableTask) sendPendingRows(ctx context.Context) error {
 			t.blocks[position.block].copies = append(t.blocks[position.block].copies, position.row)
 			t.copyCount++
 		default:
-			return errTablesRefused
+			return refusalLevel
 		}
 	}
 	t.pending, t.pendingSources, t.pendingPositions = t.pending[:0], t.pendingSources[:0], t.pendingPositions[:0]

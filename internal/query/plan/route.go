@@ -48,6 +48,11 @@ func (s Source) GetKey() SourceKey {
 	return SourceKey{objectKey: s.Section.Key}
 }
 
+// IsChecked reports whether s is a checked object.
+func (s Source) IsChecked() bool {
+	return s.Section != nil && s.Section.Object != nil && s.Section.Object.IsChecked
+}
+
 // GetTimeRange returns the bounds of the timestamps of s.
 func (s Source) GetTimeRange() model.TimeRange {
 	if s.Record != nil {

@@ -13,6 +13,8 @@ const (
 	countTimeout = 30 * time.Second
 	// maxCountMarginSeconds is how far a count stays ahead of the horizon, which moves while it runs.
 	maxCountMarginSeconds = 5
+	// largeCountDivisor is the inverse of the share of the rows of all counts from which one is large.
+	largeCountDivisor = 8
 )
 
 // count holds the rows that the sources of one count have sent, and that its root lacks. The value of a slot is the
@@ -75,7 +77,12 @@ func (t *Table) addCountRows(request *countRequest, maxCountBytes int64) ([]Kind
 		}
 	}
 	if totalCount*2*slotBytes > maxCountBytes {
-		return nil, status.Errorf(status.Unavailable, "the counts of the table have %d rows, which exceeds %d bytes", totalCount, maxCountBytes)
+		// A large count must be divided, and a small one need only wait for the others.
+		code := status.Unavailable
+		if running.rowCount.Load() >= totalCount/largeCountDivisor {
+			code = status.TooLarge
+		}
+		return nil, status.Errorf(code, "the counts of the table have %d rows, which exceeds %d bytes", totalCount, maxCountBytes)
 	}
 	kinds := make([]Kind, 0, rowCount)
 	for _, group := range request.Rows {
