@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"ringlog/internal/model"
 )
@@ -16,7 +15,7 @@ var errAborted = errors.New("the record arrived after another replica had lost i
 // needs and the others. It must be called once, before any other method. The WAL holds a repaired record twice; isReadable
 // is called to choose between such copies.
 func (r *Replica) Restore(records []*Record, isReadable func(*Record) bool) (kept, unneeded []*Record) {
-	r.records, r.recordQueue = make(map[model.ID]*Record, len(records)), make([]*Record, 0, len(records))
+	r.records = make(map[model.ID]*Record, len(records))
 	for _, record := range records {
 		if r.isStored(record.ID) {
 			if earlier := r.records[record.ID]; earlier != nil && !isReadable(earlier) {
@@ -27,8 +26,8 @@ func (r *Replica) Restore(records []*Record, isReadable func(*Record) bool) (kep
 		}
 		record.storeTime = r.startTime
 		r.addRecord(record)
+		kept = append(kept, record)
 	}
-	kept = slices.Clone(r.recordQueue)
 	r.restoreDamage()
 	return kept, unneeded
 }

@@ -27,11 +27,12 @@ type UndecodableRecordsError struct {
 func (e *UndecodableRecordsError) Error() string { return e.Cause.Error() }
 func (e *UndecodableRecordsError) Unwrap() error { return e.Cause }
 
-// PublishedRecordsError is the result of a flush that left no object, because the bucket shows that the records in IDs are published.
+// PublishedRecordsError is the result of a flush or a slice of which only the records in IDs are published. A flush has then left no
+// object.
 type PublishedRecordsError struct{ IDs model.IDSet }
 
 func (e *PublishedRecordsError) Error() string {
-	return fmt.Sprintf("another replica has published %d of the records", e.IDs.Len())
+	return fmt.Sprintf("only %d of the records are published", e.IDs.Len())
 }
 
 // RequestFlush calls done once every record that the replica holds now is in the bucket, whichever replica uploads it.

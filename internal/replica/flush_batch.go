@@ -46,19 +46,19 @@ func (r *Record) estimateFlushBytes() int64 { return int64(r.Size) + r.EstimateD
 
 // selectFlushBatch returns the records of the next flush, or nil if none is due. All or none of them have isLarge.
 func (r *Replica) selectFlushBatch(now time.Time, candidates *flushCandidates) []*Record {
-	isOldestLarge := r.recordQueue[0].isLarge
+	isOldestLarge := len(r.smallQueue) == 0 || len(r.largeQueue) > 0 && r.largeQueue[0].storeNumber < r.smallQueue[0].storeNumber
 	for _, isLarge := range [...]bool{isOldestLarge, !isOldestLarge} {
-		if len(candidates.requested) == 0 && !r.mayHaveDueRecords(now, isLarge) {
+		if !r.mayHaveDueRecords(now, isLarge, len(candidates.requested) > 0) {
 			continue
 		}
 		owned := candidates.available
 		for _, p := range r.listPrecedingPeers(candidates, isLarge) {
 			owned = owned.Subtract(p.summary.Records)
 		}
-		if batch := r.collectDueRecords(now, r.iterateRecords(owned), isLarge, candidates); batch != nil {
+		if batch := r.collectDueRecords(now, r.iterateClassRecords(owned, isLarge), isLarge, candidates); batch != nil {
 			return batch
 		}
-		if !isLarge && r.recordQueue[0].futureLead > 0 {
+		if !isLarge && r.smallQueue[0].futureLead > 0 {
 			r.rescanTime = now.Add(rescanInterval)
 		}
 	}
@@ -82,18 +82,18 @@ func (r *Replica) hasFencedData() bool {
 // starts with the oldest record, and each other one a third of the backlog later, so that they rarely select the same records.
 func (r *Replica) selectBacklogBatch(now time.Time, candidates *flushCandidates) []*Record {
 	precedingCount := len(r.listPrecedingPeers(candidates, false))
-	policy := &r.config.Policy
-	if precedingCount == 0 || r.flushBytes/int64(sharedBacklogFlushes*max(policy.FlushConcurrency, 1)) < policy.FlushBytes {
+	policy, queue, smallFlushBytes := &r.config.Policy, r.smallQueue, r.flushBytes-r.largeFlushBytes
+	if precedingCount == 0 || smallFlushBytes/int64(sharedBacklogFlushes*max(policy.FlushConcurrency, 1)) < policy.FlushBytes {
 		r.backlogCursor = 0
 		return nil
 	}
-	start := len(r.recordQueue) * precedingCount / model.ReplicaCount
-	if r.backlogCursor > r.recordQueue[start/2].storeNumber {
+	start := len(queue) * precedingCount / model.ReplicaCount
+	if r.backlogCursor > queue[start/2].storeNumber {
 		// Continuing after the previous batch keeps the time range of each object, and the sets of IDs, short.
-		start = sort.Search(len(r.recordQueue), func(index int) bool { return r.recordQueue[index].storeNumber > r.backlogCursor })
+		start = sort.Search(len(queue), func(index int) bool { return queue[index].storeNumber > r.backlogCursor })
 	}
 	r.backlogCursor = 0
-	records := filterRecords(r.recordQueue[start:], candidates.available)
+	records := filterRecords(queue[start:], candidates.available)
 	for first := range records {
 		batch := r.collectDueRecords(now, records, false, candidates)
 		if batch != nil {
@@ -117,7 +117,7 @@ func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], is
 	var waiting waitingRecordCounts
 	isDue := false
 	for record := range records {
-		if record.isLarge != isLarge || record.mayBeInTransit(precedingPeers) || r.awaitsOffer(record, now) {
+		if record.mayBeInTransit(precedingPeers) || r.awaitsOffer(record, now) {
 			continue
 		}
 		isUrgent := r.isUrgent(record, candidates)
@@ -196,22 +196,40 @@ func (r *Replica) getFlushAge(isLarge bool) time.Duration {
 	return r.config.Policy.FlushAge
 }
 
-// mayHaveDueRecords reports whether the records of one class, and of any owner, may fill a flush or include an old or a
-// fenced one. It saves a scan of all records at each event.
-func (r *Replica) mayHaveDueRecords(now time.Time, isLarge bool) bool {
-	smallFlushBytes := r.flushBytes - r.largeFlushBytes
-	if isLarge || smallFlushBytes == 0 {
-		return isLarge && r.largeFlushBytes > 0 && (!r.usesSlices() || r.hasAnyFallback(now))
+// mayHaveDueRecords reports whether the records of one class, and of any owner, may fill a flush or include an old, a
+// requested or a fenced one. It saves a scan of all records at each event.
+func (r *Replica) mayHaveDueRecords(now time.Time, isLarge, hasRequest bool) bool {
+	if isLarge || len(r.smallQueue) == 0 {
+		return isLarge && len(r.largeQueue) > 0 && (!r.usesSlices() || r.hasAnyFallback(now))
 	}
-	isFullOrOld := smallFlushBytes >= r.getFlushBytes() || now.Sub(r.recordQueue[0].storeTime) >= r.config.Policy.FlushAge
-	return r.hasFencedData() || isFullOrOld && !now.Before(r.rescanTime)
+	isFull := r.flushBytes-r.largeFlushBytes >= r.getFlushBytes()
+	isOld := now.Sub(r.smallQueue[0].storeTime) >= r.config.Policy.FlushAge
+	return hasRequest || r.hasFencedData() || (isFull || isOld) && !now.Before(r.rescanTime)
 }
 
-// iterateRecords yields the records in ids: oldest first if they are a large part of all records, and otherwise in ID
-// order, which spares a replica that is responsible for few records a scan of the whole backlog.
+// iterateRecords yields the records in ids, those of small tenants first.
 func (r *Replica) iterateRecords(ids model.IDSet) iter.Seq[*Record] {
-	if ids.Len() >= len(r.recordQueue)/8 {
-		return filterRecords(r.recordQueue, ids)
+	return func(yield func(*Record) bool) {
+		for _, isLarge := range [...]bool{false, true} {
+			for record := range r.iterateClassRecords(ids, isLarge) {
+				if !yield(record) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// iterateClassRecords yields the records of one class in ids.
+func (r *Replica) iterateClassRecords(ids model.IDSet, isLarge bool) iter.Seq[*Record] {
+	return r.iterateQueue(*r.getQueue(isLarge), selectClass(ids, isLarge))
+}
+
+// iterateQueue yields the records of queue that are in ids, oldest first. If ids is much smaller than queue, it yields all records
+// in ids instead, in ID order, which spares a replica that is responsible for few records a scan of the whole backlog.
+func (r *Replica) iterateQueue(queue []*Record, ids model.IDSet) iter.Seq[*Record] {
+	if len(ids) > 0 && ids.Len() >= len(queue)/8 {
+		return filterRecords(queue, ids)
 	}
 	return func(yield func(*Record) bool) {
 		for id := range ids.All() {
@@ -220,6 +238,13 @@ func (r *Replica) iterateRecords(ids model.IDSet) iter.Seq[*Record] {
 			}
 		}
 	}
+}
+
+// selectClass returns the IDs of large tenants, or the others. Each class has its own sequences, so no range has both.
+func selectClass(ids model.IDSet, isLarge bool) model.IDSet {
+	return slices.DeleteFunc(slices.Clone(ids), func(idRange model.IDRange) bool {
+		return model.ID{Sequence: idRange.From}.IsLargeTenantObject() != isLarge
+	})
 }
 
 // filterRecords yields the elements of queue that are in ids.

@@ -14,7 +14,7 @@ type Record struct {
 	storeTime time.Time
 	// countedPlacement is Placement, or the later one to which the record was promoted.
 	countedPlacement uint64
-	// storeNumber increases along holdings.recordQueue.
+	// storeNumber increases in the order of storing.
 	storeNumber uint64
 	// futureLead is how far the latest timestamp was in the future at storeTime, or 0.
 	futureLead time.Duration
@@ -48,11 +48,11 @@ type storedNotice struct {
 // holdings indexes the durable records and notices of a replica.
 type holdings struct {
 	records map[model.ID]*Record
-	// recordQueue and each slice of tenantRecords are in the order of storing. Listings share the latter, so their
-	// elements are never overwritten.
-	recordQueue     []*Record
-	tenantRecords   map[string][]*Record
-	lastStoreNumber uint64
+	// The queues and each slice of tenantRecords are in the order of storing. Listings share the latter, so their
+	// elements are never overwritten. Each class has its own queue, so that no flush scans a large tenant's backlog.
+	smallQueue, largeQueue []*Record
+	tenantRecords          map[string][]*Record
+	lastStoreNumber        uint64
 	// largeRecordCounts counts the records with isLarge by tenant. It has no zero.
 	largeRecordCounts map[string]int
 	// recordBytes and flushBytes are the sums of Size and of estimateFlushBytes.
@@ -78,6 +78,13 @@ func newHoldings() holdings {
 	}
 }
 
+func (h *holdings) getQueue(isLarge bool) *[]*Record {
+	if isLarge {
+		return &h.largeQueue
+	}
+	return &h.smallQueue
+}
+
 func (h *holdings) countPlacement(placement uint64, delta int) {
 	h.placementCounts[placement] += delta
 	if h.placementCounts[placement] == 0 {
@@ -97,7 +104,6 @@ func (r *Replica) addRecord(record *Record) {
 	}
 	r.tenantRecords[record.Tenant] = append(siblings, record)
 	r.records[record.ID] = record
-	r.recordQueue = append(r.recordQueue, record)
 	r.recordIDs.Add(record.ID)
 	r.recordBytes += int64(record.Size)
 	r.flushBytes += record.estimateFlushBytes()
@@ -110,6 +116,8 @@ func (r *Replica) addRecord(record *Record) {
 		record.futureLead = time.Duration(record.TimeRange.Max - timeOfDay.UnixNano())
 	}
 	record.isLarge = record.ID.IsLargeTenantObject()
+	queue := r.getQueue(record.isLarge)
+	*queue = append(*queue, record)
 	if record.isLarge {
 		r.largeFlushBytes += record.estimateFlushBytes()
 		r.largeRecordCounts[record.Tenant]++
@@ -123,7 +131,7 @@ func (r *Replica) dropRecords(ids model.IDSet) { r.unlistRecords(ids, r.environm
 func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 	ids = r.recordIDs.Union(r.damagedIDs).Intersect(ids)
 	dropped := map[*Record]bool{}
-	tenantCounts := map[string]int{}
+	tenantCounts, largeCount := map[string]int{}, 0
 	for id := range ids.All() {
 		record := r.records[id]
 		dropped[record] = true
@@ -132,6 +140,7 @@ func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 		r.recordBytes -= int64(record.Size)
 		r.flushBytes -= record.estimateFlushBytes()
 		if record.isLarge {
+			largeCount++
 			r.largeFlushBytes -= record.estimateFlushBytes()
 			if r.largeRecordCounts[record.Tenant]--; r.largeRecordCounts[record.Tenant] == 0 {
 				delete(r.largeRecordCounts, record.Tenant)
@@ -144,7 +153,8 @@ func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 	}
 	r.isStateDirty = r.isStateDirty || len(r.damagedIDs.Intersect(ids)) > 0
 	r.recordIDs, r.damagedIDs = r.recordIDs.Subtract(ids), r.damagedIDs.Subtract(ids)
-	r.recordQueue = removeRecords(r.recordQueue, dropped, len(dropped))
+	r.smallQueue = removeRecords(r.smallQueue, dropped, len(dropped)-largeCount)
+	r.largeQueue = removeRecords(r.largeQueue, dropped, largeCount)
 	for tenant, count := range tenantCounts {
 		r.tenantRecords[tenant] = removeRecords(slices.Clone(r.tenantRecords[tenant]), dropped, count)
 		if r.tenantRecords[tenant] == nil {

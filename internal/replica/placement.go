@@ -36,7 +36,7 @@ func (r *Replica) SetWritePlacement(number uint64, hasTenant func(tenant string)
 		}
 		return result
 	}}
-	for _, record := range r.recordQueue {
+	for _, record := range r.records {
 		r.promoteRecord(record)
 	}
 	for index := range r.notices {

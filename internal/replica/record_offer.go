@@ -60,10 +60,14 @@ func (r *Replica) startFallback(tenant string, end time.Time, cause string) {
 
 func (r *Replica) listFallbackTenants() []string { return slices.Sorted(maps.Keys(r.fallbackEnds)) }
 
-// FallBackToLevel0 is for a node that must free its WAL sooner than a round would.
-func (r *Replica) FallBackToLevel0() {
+// FallBackToLevel0 is for a node that must free its WAL soon. Slices do that as fast as flushes, so they give way only if they
+// fail while the disk is faulty.
+func (r *Replica) FallBackToLevel0(isDiskFaulty bool) {
+	now := r.environment.Now()
 	for tenant := range r.largeRecordCounts {
-		r.startFallback(tenant, r.environment.Now().Add(fallbackTime), "the disk or the index is nearly full, or the disk is faulty")
+		if !r.usesSlices() || isDiskFaulty && r.areSlicesFailing(now, tenant) {
+			r.startFallback(tenant, now.Add(fallbackTime), "the disk or the index is nearly full, or the disk is faulty")
+		}
 	}
 }
 
@@ -99,7 +103,7 @@ func (r *Replica) hasFallback(tenant string, now time.Time) bool {
 // advanceOffers offers the records that are old enough once in each Policy.OfferAge, and requested or fenced ones at once.
 func (r *Replica) advanceOffers(now time.Time) {
 	maps.DeleteFunc(r.fallbackEnds, func(_ string, end time.Time) bool { return !now.Before(end) })
-	if r.config.Policy.OfferAge == 0 || r.largeFlushBytes == 0 || !r.hasPeerInformation(now) {
+	if r.config.Policy.OfferAge == 0 || r.largeFlushBytes == 0 || r.usesSlices() && len(r.offeredIDs) == 0 || !r.hasPeerInformation(now) {
 		return
 	}
 	isDue := now.Sub(r.offerTime) >= r.config.Policy.OfferAge

@@ -8,7 +8,7 @@ import (
 )
 
 // newOfferingPartition returns a partition whose replicas hold one record of a large tenant.
-func newOfferingPartition(t *testing.T) *testPartition {
+func newOfferingPartition(t testing.TB) *testPartition {
 	p := newTestPartition(t)
 	for _, node := range p.nodes {
 		node.config.Policy.OfferAge = time.Second
@@ -62,7 +62,7 @@ func TestNextReplicaRepeatsTheOfferOfADeadOne(t *testing.T) {
 func TestLargeTenantFallsBackToLevel0(t *testing.T) {
 	for name, causeFallback := range map[string]func(p *testPartition){
 		"failed offer": func(p *testPartition) { p.offers[0].done(errInjected) },
-		"full disk":    func(p *testPartition) { p.nodes[2].FallBackToLevel0() },
+		"full disk":    func(p *testPartition) { p.nodes[2].FallBackToLevel0(false) },
 		"late round":   func(p *testPartition) { p.runFor(maxOfferDelay) },
 		"lagging tail": func(p *testPartition) { p.nodes[1].ObserveTail(testTenant, nil) },
 	} {

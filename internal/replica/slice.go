@@ -14,10 +14,10 @@ import (
 // in its final form, and has it committed. It then marks the records as published, as it does those of a notice, so it drops nothing
 // that a manifest does not cover (I5). The peers help with a backlog. Two replicas that slice the same record only waste work.
 //
-// A line costs a third more if it passes through level 0, so an overload or an outage must not send it there. After a failed or an
-// overdue slice, the records stay in the WAL, the peers take over that tenant, and the replica probes with small slices. A tenant uses
-// level 0 only if waiting cannot help: for a stop, a nearly full disk, a replica without peers, ErrNeedsLevel0, or a request or a
-// ring change that waits for a tenant whose slices fail. Those concern all tenants, so one tenant's manifest must not delay them.
+// A line costs a third more if it passes through level 0, and counts must then compare it with its neighbors. So no overload, outage,
+// request or ring change sends it there; backpressure bounds the backlog. After a failed or an overdue slice, the records stay in the
+// WAL, the peers take over that tenant, and the replica probes with small slices. A tenant uses level 0 only if waiting cannot help or
+// risks the records: for a stop, for ErrNeedsLevel0, and if slices fail on a replica that has no peer or a faulty disk.
 
 const (
 	// maxSliceBytes is the Record.EstimateDecodedBytes of a full slice, which has about 32 MiB of lines. Larger slices compress 10% better,
@@ -27,12 +27,10 @@ const (
 	maxSliceAge = 10 * time.Second
 	// maxRunningSlices bounds the slices of one tenant, and maxEncodingSlices those of them that are not uploaded yet. Records wait
 	// outside any slice, where a peer with time to spare can take them.
-	maxRunningSlices, maxEncodingSlices = 8, 3
+	maxRunningSlices, maxEncodingSlices = 32, 3
 	// Peers leave records to a slice for encodingTimeout, and then for commitTimeout after its upload. The first is long, because peers that
 	// repeat the slices of a saturated node add to the overload, and a failed request ends a slice much earlier.
 	encodingTimeout, commitTimeout = 3 * time.Minute, time.Minute
-	// urgencyMargin shortens both while a request or a ring change waits.
-	urgencyMargin = 30 * time.Second
 )
 
 // ErrNeedsLevel0 is wrapped by the result of a slice that would fail again, as for a damaged manifest or an undecodable record.
@@ -80,16 +78,14 @@ func (r *Replica) advanceSlices(now time.Time) {
 	}
 	r.sliceScanTime = now.Add(TickInterval / 2)
 	candidates := r.listFlushCandidates(now)
-	candidates.available = candidates.available.Subtract(r.offeredIDs)
+	candidates.available = selectClass(candidates.available, true).Subtract(r.offeredIDs)
 	isConnected := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) })
 	for _, tenant := range slices.Sorted(maps.Keys(r.largeRecordCounts)) {
 		switch end := now.Add(fallbackTime); {
 		case r.isStopping():
 			r.startFallback(tenant, end, "the node stops")
-		case !isConnected:
-			r.startFallback(tenant, end, "the replica has no peer")
-		case r.isFailingUrgently(now, tenant, &candidates):
-			r.startFallback(tenant, end, "a flush or a ring change waits for a slice that has failed or stalled")
+		case !isConnected && r.areSlicesFailing(now, tenant):
+			r.startFallback(tenant, end, "a slice has failed, and the replica has no peer")
 		}
 		if !r.hasFallback(tenant, now) {
 			r.startDueSlices(now, tenant, &candidates)
@@ -97,12 +93,9 @@ func (r *Replica) advanceSlices(now time.Time) {
 	}
 }
 
-// isFailingUrgently reports whether the slices of tenant fail, and a request or a ring change waits for one of its records.
-func (r *Replica) isFailingUrgently(now time.Time, tenant string, candidates *flushCandidates) bool {
+func (r *Replica) areSlicesFailing(now time.Time, tenant string) bool {
 	slicer := r.slicers[tenant]
-	return slicer != nil && slicer.summarize(now.Add(urgencyMargin)).IsFailing &&
-		(len(candidates.requested) > 0 || r.hasFencedData()) &&
-		slices.ContainsFunc(r.tenantRecords[tenant], func(record *Record) bool { return record.isLarge && r.isUrgent(record, candidates) })
+	return slicer != nil && slicer.summarize(now).IsFailing
 }
 
 func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flushCandidates) {
@@ -128,7 +121,7 @@ func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flush
 		batch := collectSlice(owned)
 		if len(precedingPeers) > 0 && batch == nil && countEncodingSlices(slicer) == 0 && !slicer.hasFailed() {
 			// The responsible peer has several slices due, so it is at its limit. The preceding peers may start the first ones meanwhile.
-			backlog := candidates.available
+			backlog := candidates.available.Subtract(slicer.running)
 			batch = collectSlice(backlog)
 			for skippedCount := 0; skippedCount < maxEncodingSlices+len(precedingPeers)-1 && batch != nil; skippedCount++ {
 				backlog = backlog.Subtract(collectRecordIDs(batch))
@@ -160,10 +153,7 @@ func collectRecordIDs(records []*Record) (ids model.IDSet) {
 
 // iterateTenantRecords is iterateRecords for the records of tenant that have isLarge.
 func (r *Replica) iterateTenantRecords(tenant string, ids model.IDSet) iter.Seq[*Record] {
-	records := filterRecords(r.tenantRecords[tenant], ids)
-	if ids.Len() < len(r.tenantRecords[tenant])/8 {
-		records = r.iterateRecords(ids)
-	}
+	records := r.iterateQueue(r.tenantRecords[tenant], ids)
 	return func(yield func(*Record) bool) {
 		for record := range records {
 			if record.isLarge && record.Tenant == tenant && !yield(record) {
@@ -213,6 +203,14 @@ func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record) {
 	onUpload := func() { started.isUploaded, started.deadline = true, r.environment.Now().Add(commitTimeout) }
 	r.environment.PublishSlice(batch, onUpload, func(err error) {
 		now := r.environment.Now()
+		// The records that another replica is slicing are available again, in case that fails.
+		if published, isPartial := errors.AsType[*PublishedRecordsError](err); isPartial && !errors.Is(err, ErrNeedsLevel0) {
+			r.markRecordsPublished(batch, published.IDs)
+			slicer.finish(started, now, true)
+			r.isSummaryDue = true
+			r.advance()
+			return
+		}
 		// A slice also fails if a peer has published one of its records. The others are then cut again.
 		isFailure := err != nil && r.state.selectUnpublished(ids.Intersect(r.recordIDs)).Len() == len(batch)
 		if err == nil {

@@ -10,7 +10,7 @@ import (
 )
 
 // newSlicingPartition returns a partition that has just stored one record of a large tenant.
-func newSlicingPartition(t *testing.T) *testPartition {
+func newSlicingPartition(t testing.TB) *testPartition {
 	p := newOfferingPartition(t)
 	for _, node := range p.nodes {
 		node.config.UsesSlices = func() bool { return true }
@@ -134,19 +134,8 @@ func TestReplicasProbeWithOneSmallSliceDuringAnOutage(t *testing.T) {
 func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
 	for name, causeFallback := range map[string]func(p *testPartition){
 		"permanent failure": func(p *testPartition) { p.slices[0].done(fmt.Errorf("%w: injected", ErrNeedsLevel0)) },
-		"full disk":         func(p *testPartition) { p.nodes[2].FallBackToLevel0() },
+		"faulty disk":       func(p *testPartition) { p.slices[0].done(errInjected); p.nodes[0].FallBackToLevel0(true) },
 		"stop":              func(p *testPartition) { p.nodes[0].Stop() },
-		"request for an overdue slice": func(p *testPartition) {
-			p.nodes[2].RequestFlush(func() {})
-			p.slices[0].onUpload()
-			p.runFor(commitTimeout - urgencyMargin)
-		},
-		"failure of a requested slice": func(p *testPartition) {
-			p.appendRecord(allRanks...)
-			p.nodes[2].RequestFlush(func() {})
-			p.runFor(time.Second)
-			p.slices[1].done(errInjected)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newSlicingPartition(t)
@@ -156,6 +145,50 @@ func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
 			p.runFor(fallbackTime - time.Second)
 			if p.nodes[1].GetRecord(header.ID) != nil {
 				t.Errorf("there are %d slices and %d flushes, expected a flush of the new record", len(p.slices), len(p.flushingRanks))
+			}
+		})
+	}
+}
+
+func TestRequestAndFullDiskWaitForStalledSlices(t *testing.T) {
+	p := newSlicingPartition(t)
+	isDone := false
+	p.nodes[2].RequestFlush(func() { isDone = true })
+	p.runFor(time.Second)
+	p.slices[0].done(errInjected)
+	for range 2 * encodingTimeout / time.Second {
+		p.nodes[0].FallBackToLevel0(false)
+		p.runFor(time.Second)
+	}
+	p.requireOfferCounts(0, 0)
+	p.slices[1].done(nil)
+	p.runEvents()
+	requireEqualSlices(t, "the completions", []bool{isDone}, true)
+}
+
+func TestRecordsThatASliceHasOmittedAreSlicedAgain(t *testing.T) {
+	p := newSlicingPartition(t)
+	omitted := model.NewIDSet(p.appendRecord(allRanks...).ID)
+	p.runFor(maxSliceAge + time.Second)
+	p.slices[0].done(&PublishedRecordsError{IDs: p.slices[0].ids.Subtract(omitted)})
+	p.runFor(time.Second)
+	p.requireHoldings(allRanks, 1, 0)
+	p.requireSlices(0, 0)
+	requireEqualSlices(t, "the records of the second slice", p.slices[1].ids, omitted...)
+}
+
+// BenchmarkSummaryWithABacklog is the work of two replicas' messages while a large tenant's slices stall.
+func BenchmarkSummaryWithABacklog(b *testing.B) {
+	for _, recordCount := range []int{1_000, 100_000} {
+		b.Run(fmt.Sprint(recordCount), func(b *testing.B) {
+			p := newSlicingPartition(b)
+			for range recordCount {
+				p.appendRecord(allRanks...)
+			}
+			p.nodes[2].RequestFlush(func() {})
+			p.runFor(maxSliceAge)
+			for b.Loop() {
+				p.runFor(TickInterval)
 			}
 		})
 	}

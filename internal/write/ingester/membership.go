@@ -56,7 +56,8 @@ func (p *partition) announcePublication(ctx context.Context, publishError error)
 	config := &p.ingester.config
 	members, isListed := config.Rings.Current().GetPartition(p.members.ID)
 	_, isPartial := errors.AsType[*replica.PartialPublishError](publishError)
-	if isListed && members.GetRank(config.NodeID) >= 0 || publishError != nil && !isPartial {
+	_, hasPublishedRecords := errors.AsType[*replica.PublishedRecordsError](publishError)
+	if isListed && members.GetRank(config.NodeID) >= 0 || publishError != nil && !isPartial && !hasPublishedRecords {
 		return publishError
 	}
 	return cmp.Or(config.Membership.AdvanceRingVersion(ctx), publishError)

@@ -106,7 +106,7 @@ func (p *partition) requestEarlyFlush() {
 	if p.cancelEarlyFlush != nil {
 		p.cancelEarlyFlush()
 	}
-	p.replica.FallBackToLevel0()
+	p.replica.FallBackToLevel0(p.ingester.config.Disk.GetFault() != nil)
 	p.cancelEarlyFlush, p.earlyFlushTime = p.replica.RequestFlush(func() {}), p.Now()
 }
 
