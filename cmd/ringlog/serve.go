@@ -121,7 +121,6 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.DurationVar(&config.Policy.PackAge, "pack-interval", 0, "further time for which the smallest tenants share objects (default 13h, or 0 if --publish-interval is set)")
 	flags.IntVar(&config.MinPartitionsForTasks, "experimental-partition-tasks", 0,
 		"let replicas list and search the records of tenants with at least this many `partitions`; 0 for none")
-	flags.BoolVar(&config.PacesBucket, "experimental-bucket-pacing", false, "slow uploads and range reads while the network link has a queue")
 	flags.BoolVar(&config.UsesSlices, "experimental-slices", false, "let each replica encode the records of large tenants itself; not ready for production")
 	flags.DurationVar(&config.CompactionInterval, "compaction-interval", compactor.DefaultCompactionInterval, "mean time between passes of compaction and retention; the other maintenance timers are multiples of it")
 	flags.DurationVar(&config.DeletionDelay, "deletion-delay", compactor.DefaultDeletionDelay, "how long replaced objects stay readable, which spares running queries a replan")

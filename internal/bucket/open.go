@@ -28,8 +28,6 @@ type Config struct {
 // Client is a Bucket on S3. It reads, lists and deletes nothing outside the prefix of its URL.
 type Client struct {
 	*Sharded
-	// Pacer limits nothing unless its owner updates it.
-	Pacer       Pacer
 	url         bucketURL
 	now         func() time.Time
 	credentials *credentials.Credentials
@@ -59,7 +57,6 @@ func Open(config Config) (*Client, error) {
 func newClient(parsedURL bucketURL, selected *credentials.Credentials, config Config) (*Client, error) {
 	client := &Client{url: parsedURL, now: config.Now, credentials: selected, metrics: newS3Metrics(config.Registerer)}
 	client.connections = newPooledTransport(config.Now, len(parsedURL.endpoints))
-	client.Pacer.registerMetrics(config.Registerer)
 	var shards []Bucket
 	for index, endpoint := range parsedURL.endpoints {
 		shard, err := client.openEndpoint(endpoint)

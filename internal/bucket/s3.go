@@ -68,9 +68,6 @@ func (b *s3Bucket) ReadRange(ctx context.Context, key string, offset int64, dst 
 	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
 	options.Set("Range", "bytes="+byteRange)
 	return b.runRequest(ctx, OperationReadRange, key, len(dst), func(ctx context.Context) (int, error) {
-		transfer := b.endpoint.client.Pacer.downloads.startTransfer(ctx, len(dst))
-		defer transfer.end()
-		transfer.waitForBytes(readAheadBytes)
 		body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+key, options)
 		if err != nil {
 			return 0, err
@@ -79,8 +76,7 @@ func (b *s3Bucket) ReadRange(ctx context.Context, key string, offset int64, dst 
 		if info.Size != int64(len(dst)) {
 			return 0, fmt.Errorf("%w: the response to the range %s has %d bytes", ErrRejected, byteRange, info.Size)
 		}
-		transfer.source = body
-		return io.ReadFull(transfer, dst)
+		return io.ReadFull(body, dst)
 	})
 }
 
@@ -110,10 +106,7 @@ func (b *s3Bucket) uploadObject(
 	err = b.runRequest(ctx, operation, key, len(data), func(ctx context.Context) (_ int, err error) {
 		body := &revocableReader{data: data}
 		defer body.revoke()
-		transfer := b.endpoint.client.Pacer.uploads.startTransfer(ctx, len(data))
-		defer transfer.end()
-		transfer.source, transfer.isExempt = body, len(data) <= pacedChunkBytes
-		info, err = b.core.PutObject(ctx, b.name, b.prefix+key, transfer, int64(len(data)), contentMD5, "", options)
+		info, err = b.core.PutObject(ctx, b.name, b.prefix+key, body, int64(len(data)), contentMD5, "", options)
 		return int(info.Size), err
 	})
 	return info, err

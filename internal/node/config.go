@@ -55,10 +55,6 @@ type Config struct {
 	DiskLimit int64
 	// Policy sets when data is flushed and published. Zero fields take defaults.
 	Policy replica.Policy
-	// PacesBucket slows the bucket's traffic while the node's link has a queue, which is meant to keep a flush from delaying pushes. It
-	// is off because no measurement has shown that gain yet, and it can slow reads. Turn it on if one does on links that are nearly
-	// full. See journal/decisions/congested-links.md.
-	PacesBucket bool
 	// UsesSlices publishes large tenants in slices instead of rounds, from cluster version 3 on. Resends and overloads then add no work
 	// and no bucket read. It is off until a run at the production load and an independent search for lost or repeated lines have
 	// passed, and should then replace rounds. See journal/decisions/slices.md.

@@ -26,7 +26,6 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.usage.RegisterMethods, RegisterRoutes: s.usage.RegisterRoutes, Run: s.usage.Run},
 		{RegisterMethods: s.erasure.RegisterMethods, Run: s.erasure.Run},
 		{RegisterMethods: s.registerLoadProbes, Run: s.runLoadMonitor},
-		{Run: s.paceBucketTraffic},
 		{Run: s.distributor.Run},
 		{Run: s.firstArrivals.Run},
 		{Run: s.updateBackpressure},

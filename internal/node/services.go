@@ -88,21 +88,19 @@ type services struct {
 	selector     *placement.Selector
 	tables       *table.Service
 	usesSlices   func() bool
-	// pacesBucket is Config.PacesBucket.
-	pacesBucket bool
-	distributor *distributor.Distributor
-	diskCache   *diskcache.Cache // Nil if its directory cannot be created.
-	recent      *recent.Service
-	querier     *query.Services
-	erasure     *erasure.Service
-	gate        *admission.Gate
-	forwarding  *forward.Service
-	usage       *usage.Service
-	ruler       *ruler.Ruler
-	committer   *tenant.Committer
-	queries     *control.Registry
-	audit       *audit.Log
-	oidc        *oidcauth.Verifier
+	distributor  *distributor.Distributor
+	diskCache    *diskcache.Cache // Nil if its directory cannot be created.
+	recent       *recent.Service
+	querier      *query.Services
+	erasure      *erasure.Service
+	gate         *admission.Gate
+	forwarding   *forward.Service
+	usage        *usage.Service
+	ruler        *ruler.Ruler
+	committer    *tenant.Committer
+	queries      *control.Registry
+	audit        *audit.Log
+	oidc         *oidcauth.Verifier
 
 	firstArrivals *firstarrival.Store
 }
@@ -277,7 +275,6 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.compactor = n.newCompactor(s)
 	s.selector = s.newSelector()
 	s.tables = n.newTables(s)
-	s.pacesBucket = n.config.PacesBucket
 	s.usesSlices = func() bool { return n.config.UsesSlices && s.versions.IsActive(table.Feature) }
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,

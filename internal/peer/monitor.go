@@ -121,9 +121,6 @@ func (m *Monitor) GetSaturation() (saturation, searchShare float64) {
 // GetPeerSaturation returns the median saturation of the other nodes. It is safe for concurrent use.
 func (m *Monitor) GetPeerSaturation() float64 { return m.summarizePeers().median.Saturation }
 
-// GetPeerIODelay returns the median Load.IODelay of the other nodes. It is safe for concurrent use.
-func (m *Monitor) GetPeerIODelay() time.Duration { return m.summarizePeers().median.IODelay }
-
 // GetMeanSaturation is Load.Saturation over meanSmoothingTime. It is safe for concurrent use.
 func (m *Monitor) GetMeanSaturation() float64 { return math.Float64frombits(m.meanSaturation.Load()) }
 

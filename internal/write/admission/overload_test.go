@@ -231,21 +231,6 @@ func TestFluctuatingOverloadKeepsAShortQueue(t *testing.T) {
 	})
 }
 
-func TestCongestedLinkShrinksTheWindowUntilItsReportsEnd(t *testing.T) {
-	runWindowModel(t, func(t *testing.T, m *windowModel) {
-		m.startFlow(t, excessRequest, 0.9, 0)
-		for range 20 {
-			time.Sleep(100 * time.Millisecond)
-			m.window.ReportLinkCongestion()
-		}
-		congestedBytes, _ := m.window.GetUsage()
-		m.running.Wait()
-		if finalBytes, _ := m.window.GetUsage(); congestedBytes != minYieldBytes || finalBytes < m.window.minBytes {
-			t.Errorf("the limit is %d bytes during the congestion, and %d after it", congestedBytes, finalBytes)
-		}
-	})
-}
-
 func TestPushesThatArriveInAPauseOfTheProcessAreAdmitted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pauseTime = 20 * time.Second

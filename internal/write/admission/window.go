@@ -14,8 +14,6 @@ const baseLatencyPeriod = 30 * time.Second
 const (
 	yieldFactor   = 2
 	minYieldBytes = 32 << 10
-	// The limit does not grow for linkReportLifetime after ReportLinkCongestion, which outlasts the time between two reports.
-	linkReportLifetime = 150 * time.Millisecond
 )
 
 // Window is the flow control of pushes. It bounds the bytes that one node has in progress anywhere in the cluster. Under
@@ -47,8 +45,8 @@ type Window struct {
 	periodStart   time.Time
 	// overloadTime is when a push was last refused, and congestionTime when one last made the limit yield.
 	overloadTime, congestionTime time.Time
-	// resumeTime is the end of the last pause, and linkReportTime the time of the last ReportLinkCongestion.
-	resumeTime, linkReportTime time.Time
+	// resumeTime is the end of the last pause.
+	resumeTime time.Time
 }
 
 // WindowRequest describes one push.
@@ -106,7 +104,6 @@ func (w *Window) Release(request WindowRequest, latency time.Duration) {
 		case w.isForBursts && delay > yieldFactor*w.targetDelay:
 			w.congestionTime = now
 			w.limitBytes = max(w.limitBytes-request.Bytes/2, min(minYieldBytes, w.minBytes))
-		case now.Sub(w.linkReportTime) < linkReportLifetime:
 		case w.limitBytes < w.minBytes:
 			w.limitBytes = min(w.limitBytes+request.Bytes/4, w.minBytes)
 		case delay > w.targetDelay:
@@ -118,23 +115,6 @@ func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	w.released.addBytes(request.Bytes)
 	w.addBytes(request.Tenant, -request.Bytes)
 	w.grantWaiters()
-}
-
-// ReportLinkCongestion shrinks the limit by a quarter, after it has removed any unused growth. The queue of a link overflows before the latency
-// of pushes reaches the target, and the lost packets delay all tenants by retransmission timeouts.
-func (w *Window) ReportLinkCongestion() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.linkReportTime = time.Now()
-	w.congestionTime = w.linkReportTime
-	w.limitBytes = max(min(w.limitBytes, max(w.heldBytes, w.minBytes))*3/4, min(minYieldBytes, w.minBytes))
-}
-
-// IsInUse reports whether a push is in progress, or has been recently.
-func (w *Window) IsInUse() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.heldBytes > 0 || time.Since(w.released.updateTime) < minPauseTime
 }
 
 // RecordLatency offers the whole latency of a stored push as the base. Any other push may have waited for no disk, and would

@@ -206,21 +206,3 @@ func (d *Distributor) refund(j *pushJob) {
 		d.queueRenewalIfDue(j.state)
 	})
 }
-
-const (
-	// maxLinkDelay is the queueing delay of the node's link from which bursts yield. The bucket's traffic yields at a lower one, and so
-	// is spread over time before any push is refused.
-	maxLinkDelay = 30 * time.Millisecond
-	// Below minPeerDelay, only this node is slow. That is mostly a brief lack of CPU time, which should refuse no burst that fits.
-	minPeerDelay = 24 * time.Millisecond
-)
-
-// HasBursts reports whether the node has recently had pushes of a bursting tenant, so that ReportLinkDelay has an effect.
-func (d *Distributor) HasBursts() bool { return d.burstWindow.IsInUse() }
-
-// ReportLinkDelay takes the least queueing delay of the node's link in the last 100 ms, and the median delay of the other nodes.
-func (d *Distributor) ReportLinkDelay(delay, peerDelay time.Duration) {
-	if delay > maxLinkDelay && peerDelay >= minPeerDelay && d.HasBursts() {
-		d.burstWindow.ReportLinkCongestion()
-	}
-}

@@ -143,22 +143,6 @@ func TestPushThatStoresNothingDoesNotLowerTheBaseLatency(t *testing.T) {
 	}
 }
 
-func TestBurstsYieldOnlyToADelayOfManyLinks(t *testing.T) {
-	node := startCluster(t, 3).getMembers()[0]
-	initialBytes, _ := node.burstWindow.GetUsage()
-	checkYield := func(delay, peerDelay time.Duration, expected bool) {
-		t.Helper()
-		node.ReportLinkDelay(delay, peerDelay)
-		limitBytes, _ := node.burstWindow.GetUsage()
-		checkEqual(t, expected, limitBytes < initialBytes)
-	}
-	checkYield(time.Second, time.Second, false)
-	node.burstWindow.Acquire(t.Context(), admission.WindowRequest{Tenant: testTenant, Bytes: 1}, 0)
-	checkYield(time.Second, 0, false)
-	checkYield(maxLinkDelay, time.Second, false)
-	checkYield(time.Second, time.Second, true)
-}
-
 func TestBacklogOfReturningAgentsLeavesRoomForCurrentLines(t *testing.T) {
 	c := startCluster(t, 3)
 	c.limits.BaselineBytesPerSecond = 1
