@@ -142,7 +142,7 @@ func (s *services) IsReachable(node model.NodeID) bool {
 
 func (s *services) IsOutlier(node model.NodeID) bool {
 	member, isListed := s.findNode(node)
-	return isListed && s.peers.GetLoad(member.GetPeer()).IsOutlier
+	return isListed && s.peers.IsOutlier(member.GetPeer())
 }
 
 func (s *services) GetPlacementNode(tenant string, placementKey uint64) model.NodeID {

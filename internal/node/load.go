@@ -25,7 +25,7 @@ const loadProbeTimeout = 4 * time.Second
 func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 	self := s.server.GetPeer()
 	monitor := peer.NewMonitor(peer.MonitorConfig{
-		Self: self, Table: s.peers, ReadUsage: s.scheduler.ReadUsage, MeasureSpeed: s.scheduler.MeasureSpeed,
+		Self: self, Table: s.peers, ReadUsage: s.scheduler.ReadUsage, MeasureSpeed: s.scheduler.MeasureSpeed, ReadCPUTimes: peer.ReadCPUTimes,
 		GetSyncTime: func() time.Duration {
 			if s.ingester == nil {
 				return 0
@@ -34,14 +34,24 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 		},
 		IsReady:       func() bool { return s.checkReadinessIgnoringSpeed() == nil },
 		ListNeighbors: func() []model.Peer { return listNeighbors(s.rings.Current(), self.ID) },
+		ListNodes:     s.listServingPeers,
 		GetRing:       s.rings.Current,
 		SendProbe:     s.sendLoadProbe,
 		RequestSpeed:  s.requestSpeed,
+		SendClaims:    s.sendClaims,
+		CanSendClaims: func() bool { return s.versions.IsActive(speedFeature) },
 		PublishReport: s.server.SetLoadReport, Logger: s.logger,
 	})
-	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "ringlog_saturation_ratio", Help: "Fraction of the CPU slots that pushes, flushes, rounds and searches have recently needed.",
-	}, monitor.GetMeanSaturation)
+	addGauge := func(name, help string, getValue func() float64) {
+		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
+	}
+	addGauge("ringlog_saturation_ratio", "Fraction of the CPU slots that pushes, flushes, rounds and searches have recently needed.",
+		monitor.GetMeanSaturation)
+	addGauge("ringlog_cpu_steal_ratio", "Fraction of the machine's demanded CPU time that its host has recently withheld.", monitor.GetStealRatio)
+	addGauge("ringlog_slow_nodes", "Nodes of the cluster that are unready because they are slow.",
+		func() float64 { return float64(monitor.CountOutliers()) })
+	addGauge("ringlog_neighbor_round_trip_seconds", "Median time in which the other replicas of this node's partitions answer a probe.",
+		func() float64 { return s.peers.GetOwnRoundTrip().Seconds() })
 	return monitor
 }
 
@@ -50,7 +60,7 @@ func (s *services) sendLoadProbe(target model.Peer, done func(error)) {
 	s.client.Send(target, method, loadProbeTimeout, func(_ []byte, err error) { done(err) })
 }
 
-var speedFeature = version.Feature{Name: "measuring the speed of a neighbor", Version: 3}
+var speedFeature = version.Feature{Name: "exchanging the speeds of nodes", Version: 3}
 
 func (s *services) requestSpeed(target model.Peer, done func(speed float64)) {
 	if !s.versions.IsActive(speedFeature) {
@@ -63,6 +73,20 @@ func (s *services) requestSpeed(target model.Peer, done func(speed float64)) {
 			done(speed)
 		}
 	}, request)
+}
+
+func (s *services) sendClaims(target model.Peer, claims []peer.Claim) {
+	request, _ := transport.Marshal(claims) // Strings and numbers always have an encoding.
+	s.client.Send(target, transport.MethodMergeClaims, loadProbeTimeout, func([]byte, error) {}, request)
+}
+
+func (s *services) listServingPeers() (peers []model.Peer) {
+	if current := s.rings.Current(); current != nil {
+		for _, node := range current.GetServingNodes() {
+			peers = append(peers, node.GetPeer())
+		}
+	}
+	return peers
 }
 
 func (s *services) runLoadMonitor(ctx context.Context) error {
@@ -91,7 +115,11 @@ func (s *services) serveBuilderLoad(ctx context.Context, request struct{}) (merg
 
 func (s *services) registerLoadProbes(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodMeasureSpeed, func(context.Context, struct{}) (float64, error) {
-		return s.scheduler.MeasureSpeed(), nil
+		return s.loadMonitor.MeasureSpeed(), nil
+	})
+	transport.HandleTyped(server, transport.MethodMergeClaims, func(_ context.Context, claims []peer.Claim) (struct{}, error) {
+		s.loadMonitor.MergeClaims(claims...)
+		return struct{}{}, nil
 	})
 	server.HandleAsync(transport.MethodProbeLoad, func(_ []byte, reply func([]byte, error)) { reply(nil, nil) })
 }

@@ -8,7 +8,7 @@ const (
 	maxEjectionTime = 20 * time.Second
 	// ejectionRetention is how long an ejection is kept after its end. Until then, hedges of calls to the target need no budget.
 	ejectionRetention = 30 * time.Second
-	// targetsPerOutlier bounds the ejected targets, and likewise the outliers. There may always be one. When more are slow, the
+	// targetsPerOutlier bounds the ejected targets. There may always be one. When more are slow, the
 	// cause is overload, and moving their work away from their caches would add to it.
 	targetsPerOutlier = 8
 )

@@ -67,10 +67,6 @@ func (t *Table[Target]) GetLoad(target Target) Load {
 	return load
 }
 
-// IsOutlier reports whether target is a slow machine, which should get no work that another node can do. It is a hint for the
-// placement of work, and no answer may depend on it.
-func (t *Table[Target]) IsOutlier(target Target) bool { return t.GetLoad(target).IsOutlier }
-
 func (s targetState) getLoad(now time.Time) (_ Load, isRecent bool) {
 	if age := now.Sub(s.loadTime); age < loadLifetime || s.load.IsOutlier && age < outlierLoadLifetime {
 		return s.load, true

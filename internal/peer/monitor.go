@@ -2,8 +2,6 @@ package peer
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -30,13 +28,6 @@ const (
 	saturationMargin  = 0.1
 	delayFactor       = 4
 	delayMargin       = 100 * time.Millisecond
-	// outlierCheckCount consecutive checks must agree before a node becomes an outlier, or stops being one.
-	outlierCheckCount = 4
-	// A node does not become an outlier until it has been ready for warmUpTime, so that a rolling update passes a slow machine.
-	warmUpTime = 15 * time.Second
-	// A node stays an outlier for at least minOutlierTime. That doubles, up to maxOutlierTime, unless it has been none for that long.
-	minOutlierTime = 10 * time.Second
-	maxOutlierTime = 160 * time.Second
 )
 
 // MonitorConfig configures a Monitor. All fields but GetRing and RequestSpeed are required.
@@ -46,39 +37,48 @@ type MonitorConfig struct {
 	// ReadUsage and MeasureSpeed are those of package sched.
 	ReadUsage    func() (busyTime, searchTime, queueDelay time.Duration)
 	MeasureSpeed func() float64
+	// ReadCPUTimes is the function of that name.
+	ReadCPUTimes func() CPUTimes
 	// GetSyncTime is wal.Log.GetMinSyncTime, or returns 0 on a node without a WAL.
 	GetSyncTime func() time.Duration
 	// IsReady reports whether the node would be ready if it were no outlier.
 	IsReady func() bool
 	// ListNeighbors returns a few nodes with which this one exchanges messages anyway.
 	ListNeighbors func() []model.Peer
+	// ListNodes returns the serving nodes, in the same order on each.
+	ListNodes func() []model.Peer
 	// GetRing is ring.Provider.Current.
 	GetRing func() *ring.Ring
 	// SendProbe sends a request that is answered at once. It does not block, and calls done exactly once.
 	SendProbe func(target model.Peer, done func(err error))
-	// RequestSpeed calls done with the result of MeasureSpeed on target, unless that fails. It does not block.
+	// RequestSpeed calls done with the result of Monitor.MeasureSpeed on target, unless that fails. It does not block.
 	RequestSpeed func(target model.Peer, done func(speed float64))
+	// SendClaims passes claims to Monitor.MergeClaims on target, unless that fails. It does not block. CanSendClaims reports whether all
+	// nodes accept them.
+	SendClaims    func(target model.Peer, claims []Claim)
+	CanSendClaims func() bool
 	// PublishReport is transport.Server.SetLoadReport.
 	PublishReport func(report uint32)
 	Logger        *slog.Logger
 }
 
-// Monitor compares a node's load with that of its peers. Each node judges only itself, so all callers agree without a message of
-// their own, and move an object's searches to the same cache. There are two verdicts:
+// Monitor compares a node's load with that of its peers. Each node judges only itself, so all callers agree. There are two verdicts:
 //
 //   - A busy node has more work than its peers. It leaves flushes to them, and with those the searches of the flushed objects. That
 //     lowers its load, so it alternates, and ends up with the share of the work that it can do.
-//   - An outlier is a slow machine: it gets little CPU time, or its link or disk is slow. It is unready, and gets no work that can move.
+//   - An outlier is a slow machine: it gets little CPU time, or its link or disk is slow. It is unready, and gets no work that can
+//     move. All nodes have the same list of them; see Claim.
 //
-// Work alone never makes an outlier, or a load balancer would move that work from node to node. The verdict rests on probes instead, which
-// also still show the cause after the work has left.
+// Work alone never makes an outlier, or a load balancer would move that work from node to node. The verdict rests on probes and on
+// steal time instead, which also still show the cause after the work has left.
 type Monitor struct {
 	config MonitorConfig
 	// outlierCause holds nil unless the node is an outlier.
 	outlierCause atomic.Pointer[error]
-	// meanSaturation and searchShare hold the bits of a float64.
-	meanSaturation, searchShare atomic.Uint64
-	neighborSpeed               atomic.Pointer[float64]
+	// meanSaturation, searchShare and stealRatio hold the bits of a float64.
+	meanSaturation, searchShare, stealRatio atomic.Uint64
+	neighborSpeed                           atomic.Pointer[float64]
+	claims                                  claimSet
 
 	// Only Run uses the remaining fields.
 	load      Load
@@ -87,11 +87,10 @@ type Monitor struct {
 	slowdown, neighborSlowdown float64
 	// delayTime is when the node was last delayed while it was no outlier.
 	delayTime time.Time
-	// disagreementCount is the number of consecutive checks that have contradicted load.IsOutlier.
-	disagreementCount int
-	// load.IsOutlier last changed at changeTime, and does not change before holdEnd.
-	changeTime, holdEnd time.Time
-	holdBackoff         wait.Backoff
+	cpuTimes  CPUTimes
+	verdict   verdict
+	// gossipCount counts the renewals of claims that were sent.
+	gossipCount int
 }
 
 // NewMonitor returns a monitor, and lets config.Table send probes.
@@ -99,7 +98,10 @@ func NewMonitor(config MonitorConfig) *Monitor {
 	config.Table.mutex.Lock()
 	defer config.Table.mutex.Unlock()
 	config.Table.sendProbe = config.SendProbe
-	return &Monitor{config: config, slowdown: 1, neighborSlowdown: 1, holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}}
+	return &Monitor{
+		config: config, slowdown: 1, neighborSlowdown: 1, claims: claimSet{claims: map[model.Peer]Claim{}},
+		verdict: verdict{holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}},
+	}
 }
 
 // CheckOutlier returns the reason, if any, for which this node is an outlier. It is safe for concurrent use.
@@ -133,8 +135,8 @@ func addToAverage[Value time.Duration | float64](average, sample Value, elapsed,
 func (m *Monitor) Run(ctx context.Context) error {
 	previousTime := time.Now()
 	previousBusyTime, previousSearchTime, _ := m.config.ReadUsage()
-	var checkTime time.Time
-	m.holdEnd = previousTime.Add(warmUpTime)
+	checkTime := previousTime
+	m.cpuTimes, m.verdict.holdEnd = m.config.ReadCPUTimes(), previousTime.Add(warmUpTime)
 	for sequence := 0; ctx.Err() == nil; sequence++ {
 		wakeUpTime := time.Now().Add(sampleInterval)
 		wait.SleepUntil(ctx, wakeUpTime)
@@ -151,17 +153,23 @@ func (m *Monitor) Run(ctx context.Context) error {
 		previousTime, previousBusyTime, previousSearchTime = previousTime.Add(elapsed), busyTime, searchTime
 
 		isReady := m.config.IsReady()
-		if !isReady && !m.load.IsOutlier {
-			m.holdEnd = time.Now().Add(warmUpTime)
+		if !isReady && m.verdict.cause == nil {
+			m.verdict.holdEnd = time.Now().Add(warmUpTime)
 		}
 		peers := m.summarizePeers()
 		m.load.IsBusy = peers.normalCount > 0 && m.load.Saturation >= minBusySaturation &&
-			(m.load.Saturation > peers.median.Saturation+saturationMargin || isFarAbove(m.load.QueueDelay, peers.median.QueueDelay))
-		if time.Since(checkTime) >= checkInterval {
+			(m.load.Saturation > peers.median.Saturation+saturationMargin || isFarAbove(m.load.QueueDelay, peers.median.QueueDelay) ||
+				isFarAbove(m.roundTrip, peers.median.IODelay))
+		isCheckDue := time.Since(checkTime) >= checkInterval
+		if isCheckDue {
+			m.sampleStealTime(time.Since(checkTime))
 			checkTime = time.Now()
-			m.probePeers(peers.outliers)
-			m.updateOutlier(peers)
+			m.probeNeighbors()
+			m.probeUnlistedOutliers(peers.outliers)
+			m.updateVerdict(peers)
 		}
+		m.updateOutliers(isCheckDue)
+		m.applyVerdict()
 		m.load.IsBusy = m.load.IsBusy || m.load.IsOutlier
 		report := m.load.encodeReport(sequence)
 		m.config.Table.RecordLoad(m.config.Self, report)
@@ -212,9 +220,8 @@ func (m *Monitor) summarizePeers() (summary peerSummary) {
 	return summary
 }
 
-// probePeers takes the node's round trip from the previous probes, and starts new ones. An outlier gets no other call from most
-// nodes, which would therefore never learn whether it still is one.
-func (m *Monitor) probePeers(outliers []model.Peer) {
+// probeNeighbors takes the node's round trip from the previous probes, and starts new ones.
+func (m *Monitor) probeNeighbors() {
 	table := m.config.Table
 	var roundTrips []time.Duration
 	neighbors := m.config.ListNeighbors()
@@ -230,66 +237,4 @@ func (m *Monitor) probePeers(outliers []model.Peer) {
 	m.roundTrip = getLowerMedian(roundTrips)
 	m.load.IODelay = max(m.roundTrip, m.config.GetSyncTime())
 	table.ownRoundTrip.Store(int64(m.roundTrip))
-	for _, outlier := range outliers {
-		table.startProbe(outlier, loadLifetime)
-	}
-}
-
-// findSlowness returns nil unless the machine is slow at this moment.
-func (m *Monitor) findSlowness(median Load) error {
-	// A lack of CPU time lengthens the round trips too. It is checked first, since it outlasts them.
-	if err := m.checkSpeed(median); err != nil {
-		return err
-	}
-	if isFarAbove(m.load.IODelay, median.IODelay) {
-		operation := "a sync of its disk"
-		if m.load.IODelay == m.roundTrip {
-			operation = "a round trip to another node"
-		}
-		return fmt.Errorf("%s takes %s", operation, m.load.IODelay.Round(time.Millisecond))
-	}
-	return nil
-}
-
-// mayBeOutlier reports whether enough nodes would remain. Of nodes that became outliers together, those with the least IDs stay so.
-func (m *Monitor) mayBeOutlier(peers peerSummary) bool {
-	precedingCount := 0
-	for _, outlier := range peers.outliers {
-		if !m.load.IsOutlier || outlier.ID < m.config.Self.ID {
-			precedingCount++
-		}
-	}
-	return peers.normalCount >= model.QuorumSize && precedingCount < getOutlierLimit(1+peers.normalCount+len(peers.outliers))
-}
-
-var errOutlier = errors.New("the node is much slower than its peers")
-
-func (m *Monitor) updateOutlier(peers peerSummary) {
-	now, isAllowed := time.Now(), m.mayBeOutlier(peers)
-	var cause error
-	if isAllowed {
-		if now.Before(m.holdEnd) {
-			return
-		}
-		cause = m.findSlowness(peers.median)
-	}
-	if (cause != nil) == m.load.IsOutlier {
-		m.disagreementCount = 0
-		return
-	}
-	if m.disagreementCount++; isAllowed && m.disagreementCount < outlierCheckCount {
-		return
-	}
-	if cause == nil {
-		m.outlierCause.Store(nil)
-		m.config.Logger.Info("the node takes its share of the work again")
-	} else {
-		if now.Sub(m.changeTime) >= maxOutlierTime {
-			m.holdBackoff.Reset()
-		}
-		m.holdEnd = now.Add(m.holdBackoff.Next())
-		m.outlierCause.Store(new(fmt.Errorf("%w: %w", errOutlier, cause)))
-		m.config.Logger.Warn("the node is unready, and leaves its work to faster ones", "error", cause)
-	}
-	m.load.IsOutlier, m.disagreementCount, m.changeTime = cause != nil, 0, now
 }

@@ -15,9 +15,9 @@ import (
 
 // machine describes a simulated node. delay is added to each round trip to or from it.
 type machine struct {
-	saturation, speed           float64
-	queueDelay, syncTime, delay time.Duration
-	isUnready                   bool
+	saturation, speed, stealRatio float64
+	queueDelay, syncTime, delay   time.Duration
+	isUnready                     bool
 }
 
 var (
@@ -25,7 +25,7 @@ var (
 	starvedMachine = machine{saturation: 1, speed: 0.1, delay: 20 * time.Millisecond}
 )
 
-// monitorCluster runs monitors on a virtual clock. Each node probes all others.
+// monitorCluster runs monitors on a virtual clock. Each node probes those within two indexes of its own.
 type monitorCluster struct {
 	t        *testing.T
 	peers    []model.Peer
@@ -34,6 +34,9 @@ type monitorCluster struct {
 	mutex    sync.Mutex
 	machines []machine
 	reports  []uint32
+	// isMixed disables claims. sentCount counts their messages.
+	isMixed   bool
+	sentCount int
 }
 
 func runMonitors(t *testing.T, nodeCount int, test func(*testing.T, *monitorCluster)) {
@@ -68,6 +71,7 @@ func (c *monitorCluster) setMachines(state machine, indexes ...int) {
 func (c *monitorCluster) newMonitor(index int) *Monitor {
 	table := NewNodes(func(model.Peer) bool { return true })
 	var busyTime time.Duration
+	var cpuTimes CPUTimes
 	return NewMonitor(MonitorConfig{
 		Self: c.peers[index], Table: table, Logger: slog.New(slog.DiscardHandler),
 		ReadUsage: func() (_, _, _ time.Duration) {
@@ -87,7 +91,30 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 			self, _ := c.getState(index)
 			return !self.isUnready
 		},
-		ListNeighbors: func() []model.Peer { return slices.Concat(c.peers[:index], c.peers[index+1:]) },
+		ReadCPUTimes: func() CPUTimes {
+			self, _ := c.getState(index)
+			cpuTimes.Running += self.saturation * (1 - self.stealRatio)
+			cpuTimes.Stolen += self.saturation * self.stealRatio
+			cpuTimes.Idle += 1 - self.saturation
+			return cpuTimes
+		},
+		ListNodes: func() []model.Peer { return c.peers },
+		ListNeighbors: func() []model.Peer {
+			return slices.Concat(c.peers[max(index-2, 0):index], c.peers[index+1:min(index+3, len(c.peers))])
+		},
+		CanSendClaims: func() bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return !c.isMixed
+		},
+		SendClaims: func(target model.Peer, claims []Claim) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.sentCount++
+			if targetIndex := slices.Index(c.peers, target); c.machines[index].delay+c.machines[targetIndex].delay < time.Second {
+				c.monitors[targetIndex].MergeClaims(claims...)
+			}
+		},
 		SendProbe: func(target model.Peer, done func(error)) {
 			self, _ := c.getState(index)
 			other, report := c.getState(slices.Index(c.peers, target))
@@ -99,8 +126,7 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 			})
 		},
 		RequestSpeed: func(target model.Peer, done func(float64)) {
-			other, _ := c.getState(slices.Index(c.peers, target))
-			done(other.speed)
+			done(c.monitors[slices.Index(c.peers, target)].MeasureSpeed())
 		},
 		PublishReport: func(report uint32) {
 			c.mutex.Lock()
@@ -110,7 +136,7 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 	})
 }
 
-// listOutliers also requires that the last node avoids exactly the outliers.
+// listOutliers also requires that each node avoids exactly the outliers.
 func (c *monitorCluster) listOutliers() (indexes []int) {
 	c.t.Helper()
 	for index, monitor := range c.monitors {
@@ -118,8 +144,10 @@ func (c *monitorCluster) listOutliers() (indexes []int) {
 		if isOutlier {
 			indexes = append(indexes, index)
 		}
-		if condition := c.monitors[len(c.monitors)-1].config.Table.GetCondition(c.peers[index]); (condition == Avoided) != isOutlier {
-			c.t.Errorf("node %d has the condition %d, and isOutlier is %t", index, condition, isOutlier)
+		for _, other := range c.monitors {
+			if condition := other.config.Table.GetCondition(c.peers[index]); (condition == Avoided) != isOutlier {
+				c.t.Errorf("node %d has the condition %d on node %s, and isOutlier is %t", index, condition, other.config.Self.ID, isOutlier)
+			}
 		}
 	}
 	return indexes
@@ -187,7 +215,7 @@ func TestOutliersAreBounded(t *testing.T) {
 func TestEquallySlowDisksBesideAnIdleOneMakeNoOutlier(t *testing.T) {
 	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
 		c.setMachines(machine{speed: 1, syncTime: 150 * time.Millisecond}, 0, 1)
-		for range 4 * outlierCheckCount {
+		for range 4 * verdictCheckCount {
 			c.requireOutliersAfter(checkInterval)
 		}
 	})
@@ -198,7 +226,7 @@ func TestOutlierNeedsTwoReadyPeers(t *testing.T) {
 		c.setMachines(starvedMachine, 0)
 		c.requireOutliersAfter(5*time.Second, 0)
 		c.setMachines(machine{speed: 1, isUnready: true}, 1)
-		c.requireOutliersAfter(loadLifetime + 4*checkInterval)
+		c.requireOutliersAfter(loadLifetime + (verdictCheckCount+2)*checkInterval)
 		c.requireOutliersAfter(2 * minOutlierTime)
 	})
 }

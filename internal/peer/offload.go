@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -14,9 +15,13 @@ const (
 )
 
 // SelectOffloadTarget decides whether self passes one small task to another node. It draws one candidate from each of groups, which
-// are in order of preference, and returns the first that is healthy and has reported enough spare CPU time.
+// are in order of preference, and returns the first that is healthy and has reported enough spare CPU time. An outlier passes on
+// all tasks.
 func (t *Table[Target]) SelectOffloadTarget(self Target, groups ...[]Target) (target Target, isOffloaded bool) {
 	maxThreshold := t.GetLoad(self).Saturation - offloadRange*rand.Float64()
+	if t.IsOutlier(self) {
+		maxThreshold = math.Inf(1)
+	}
 	if maxThreshold < minOffloadSaturation {
 		return target, false
 	}

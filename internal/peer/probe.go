@@ -39,6 +39,9 @@ func (t *Table[Target]) startProbe(target Target, minInterval time.Duration) {
 
 // isSilent reports whether the target of state has sent nothing since a probe that is overdue. It is then probably paused.
 func (t *Table[Target]) isSilent(state targetState, now time.Time) bool {
-	timeout := minSilenceTime + silenceRoundTrips*time.Duration(t.ownRoundTrip.Load())
+	timeout := minSilenceTime + silenceRoundTrips*t.GetOwnRoundTrip()
 	return state.isProbing && min(now.Sub(state.probeTime), now.Sub(state.loadTime)) > timeout
 }
+
+// GetOwnRoundTrip returns the median time in which this node's neighbors answer a probe.
+func (t *Table[Target]) GetOwnRoundTrip() time.Duration { return time.Duration(t.ownRoundTrip.Load()) }

@@ -50,6 +50,8 @@ type Table[Target comparable] struct {
 	ownRoundTrip atomic.Int64
 	// inZoneOutage holds nil or an immutable map of the targets in suspected zones, with true if the outage is confirmed.
 	inZoneOutage atomic.Pointer[map[Target]bool]
+	// outliers holds nil or an immutable set.
+	outliers atomic.Pointer[map[Target]bool]
 
 	mutex     sync.Mutex
 	targets   map[Target]*targetState
@@ -100,7 +102,7 @@ func (t *Table[Target]) GetCondition(target Target) Condition {
 	if !isRecent && t.isInZoneOutage(target) {
 		return Unreachable
 	}
-	if load.IsOutlier || now.Before(state.ejectionEnd) || t.isSilent(state, now) {
+	if load.IsOutlier || t.isListedOutlier(target) || now.Before(state.ejectionEnd) || t.isSilent(state, now) {
 		return max(condition, Avoided)
 	}
 	if now.Before(state.slowUntil) {

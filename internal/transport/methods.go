@@ -132,8 +132,11 @@ var (
 	MethodCommitSlice    = Method{ID: 758, Class: ClassBulk}    // commitRequest, commitReply; to the owner
 )
 
-// MethodMeasureSpeed returns the result of sched.Scheduler.MeasureSpeed. It needs cluster version 3.
+// MethodMeasureSpeed returns the result of peer.Monitor.MeasureSpeed. It needs cluster version 3.
 var MethodMeasureSpeed = Method{ID: 711, Class: ClassControl}
+
+// MethodMergeClaims carries a list of peer.Claim, and has an empty reply. It needs cluster version 3.
+var MethodMergeClaims = Method{ID: 712, Class: ClassControl}
 
 // Methods of ruler.
 var (

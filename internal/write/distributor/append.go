@@ -36,7 +36,7 @@ func (d *Distributor) getReachability(partition ring.Partition) peer.Condition {
 			reachableCount++
 			// Otherwise a zone's outage would move each tenant to a partition whose replicas this node has merely not tried yet.
 			isSuspected = isSuspected || d.config.Peers.IsInSuspectedZone(node.GetPeer())
-			if d.config.Peers.GetLoad(node.GetPeer()).IsOutlier {
+			if d.config.Peers.IsOutlier(node.GetPeer()) {
 				outlierCount++
 			}
 		}

@@ -21,6 +21,7 @@ func TestTenantKeepsItsPartitionInAZoneOutage(t *testing.T) {
 		Self: node.server.GetPeer(), Table: node.config.Peers, GetRing: c.rings.Current, Logger: slog.New(slog.DiscardHandler),
 		ListNeighbors: func() []model.Peer { return []model.Peer{failed.GetPeer()} },
 		ReadUsage:     func() (_, _, _ time.Duration) { return 0, 0, 0 },
+		ReadCPUTimes:  func() peer.CPUTimes { return peer.CPUTimes{} },
 		GetSyncTime:   func() time.Duration { return 0 },
 		IsReady:       func() bool { return true },
 		SendProbe:     func(_ model.Peer, done func(error)) { done(nil) },
