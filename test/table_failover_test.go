@@ -30,7 +30,8 @@ func TestSlicesAndCountsOutlastTheirOwnerAndTableNode(t *testing.T) {
 	findNode := func(id model.NodeID) int {
 		return slices.IndexFunc(cluster.Nodes, func(node *localcluster.Process) bool { return node.ID == string(id) })
 	}
-	owner, tableNode := findNode(selector.ListOwners(tenant, 1)[0].ID), findNode(selector.ListTableNodes(tenant)[0])
+	tableNodes, _ := selector.ChooseTableNodes(tenant, nil)
+	owner, tableNode := findNode(selector.ListOwners(tenant, 1)[0].ID), findNode(tableNodes[0])
 	entry := 3 - owner - tableNode
 
 	var bodies [][]byte

@@ -15,16 +15,13 @@ import (
 const tableDivisor = 6
 
 func (s *services) newSelector() *placement.Selector {
-	return &placement.Selector{GetRing: s.rings.Current, Now: time.Now, IsResponsive: func(node model.Peer) bool {
-		return s.client.IsHealthy(node) && !s.peers.GetLoad(node).IsOutlier
-	}}
+	return &placement.Selector{GetRing: s.rings.Current, Now: time.Now, IsResponsive: s.client.IsHealthy, IsOutlier: s.peers.IsOutlier}
 }
 
 func (n *node) newTables(s *services) *table.Service {
 	return table.New(table.Config{
 		Store: s.catalog.Store, Cluster: tableCluster{s}, CommitChange: s.compactor.CommitSlices, MaxBytes: s.memoryLimit / tableDivisor,
-		ListNextTableNodes: s.selector.ListNextTableNodes,
-		DiskCache:          s.diskCache, Scheduler: s.scheduler, Memory: s.memory, Logger: s.logger, Registerer: n.registry,
+		NodeID: s.identity.ID, DiskCache: s.diskCache, Scheduler: s.scheduler, Memory: s.memory, Logger: s.logger, Registerer: n.registry,
 	})
 }
 
@@ -38,11 +35,11 @@ func (c tableCluster) GetOwner(tenant string) model.NodeID {
 	return c.identity.ID
 }
 
-func (c tableCluster) ListTableNodes(tenant string) []model.NodeID {
-	if nodes := c.selector.ListTableNodes(tenant); len(nodes) > 0 {
-		return nodes
+func (c tableCluster) ChooseTableNodes(tenant string, current []model.NodeID) (nodes, next []model.NodeID) {
+	if nodes, next = c.selector.ChooseTableNodes(tenant, current); len(nodes) == 0 || nodes[0] == "" {
+		return []model.NodeID{c.identity.ID}, nil
 	}
-	return []model.NodeID{c.identity.ID}
+	return nodes, next
 }
 
 func (c tableCluster) ListWorkers(tenant string, placementKeys []uint64) []model.NodeID {

@@ -32,11 +32,11 @@ type tableRouter struct {
 func (r tableRouter) GetOwner(string) model.NodeID  { return r.config.Self.ID }
 func (r tableRouter) IsReachable(model.NodeID) bool { return true }
 
-func (r tableRouter) ListTableNodes(string) (ids []model.NodeID) {
+func (r tableRouter) ChooseTableNodes(string, []model.NodeID) (ids, _ []model.NodeID) {
 	for _, node := range r.config.Rings.Current().Nodes[:r.rangeCount] {
 		ids = append(ids, node.ID)
 	}
-	return ids
+	return ids, nil
 }
 
 func (r tableRouter) ListWorkers(_ string, placementKeys []uint64) []model.NodeID {
@@ -66,7 +66,8 @@ func (o *tableOptions) configureNode(config *query.Config) {
 	router.config, config.Registerer, o.registries = config, registry, append(o.registries, registry)
 	config.UsesTables = func() bool { return true }
 	config.Tables = table.New(table.Config{
-		Store: config.Catalog.Store, Cluster: router, MaxBytes: o.maxBytes, Horizon: o.horizon, Scheduler: config.Scheduler, Logger: config.Logger,
+		NodeID: config.Self.ID,
+		Store:  config.Catalog.Store, Cluster: router, MaxBytes: o.maxBytes, Horizon: o.horizon, Scheduler: config.Scheduler, Logger: config.Logger,
 	})
 	config.Tables.RegisterMethods(config.Server)
 }

@@ -25,6 +25,9 @@ type Record struct {
 	hasUrgentOffer bool
 }
 
+// GetAge returns the time since the replica stored the record. now is a result of Environment.Now.
+func (r *Record) GetAge(now time.Time) time.Duration { return now.Sub(r.storeTime) }
+
 // Notice announces that a level-0 object holds the entries of some records. It is immutable.
 type Notice struct {
 	Object model.Level0Object

@@ -19,15 +19,22 @@ const (
 	// ClassExcess is for the records and pushes of tenants above their baselines. It is a second connection of ClassWrite, so that those
 	// of other tenants do not wait behind them.
 	ClassExcess
+	// ClassTable is for the calls that every slice of a large tenant waits for. It is a further connection of ClassControl, which
+	// reserves no memory, and on which they do not wait behind objects.
+	ClassTable
 	classCount
 )
 
 // getWireClass returns the class in the preface of a connection of c.
 func (c Class) getWireClass() Class {
-	if c == ClassExcess {
+	switch c {
+	case ClassExcess:
 		return ClassWrite
+	case ClassTable:
+		return ClassControl
+	default:
+		return min(c, ClassBulk)
 	}
-	return min(c, ClassBulk)
 }
 
 // Method identifies a remote procedure. methods.go lists all of them.

@@ -121,15 +121,17 @@ var MethodProbeLoad = Method{ID: 710, Class: ClassControl}
 // Methods of storage/table, from cluster version 3. Each message is in an envelope. Those to a table wrap the given types in a
 // tableRequest and a tableReply.
 var (
-	MethodClaimRows      = Method{ID: 750, Class: ClassBulk}    // claimRequest, a Kind for each row
-	MethodRenewClaims    = Method{ID: 751, Class: ClassControl} // slice IDs, none
-	MethodAddObjectRows  = Method{ID: 752, Class: ClassBulk}    // uploadRequest, none
-	MethodValidateSlices = Method{ID: 753, Class: ClassBulk}    // validationRequest, []finding
-	MethodBeginCount     = Method{ID: 754, Class: ClassQuery}   // countBeginRequest, countState
-	MethodAddCountRows   = Method{ID: 755, Class: ClassQuery}   // countRequest, a Kind for each row
-	MethodEndCount       = Method{ID: 756, Class: ClassQuery}   // the ID of a count, none
-	MethodGetObjectRows  = Method{ID: 757, Class: ClassBulk}    // objectRowsRequest, []objectRows; to a worker
-	MethodCommitSlice    = Method{ID: 758, Class: ClassBulk}    // commitRequest, commitReply; to the owner
+	MethodClaimRows      = Method{ID: 750, Class: ClassTable} // claimRequest, a Kind for each row
+	MethodRenewClaims    = Method{ID: 751, Class: ClassTable} // slice IDs, those without a claim
+	MethodAddObjectRows  = Method{ID: 752, Class: ClassTable} // uploadRequest, none
+	MethodValidateSlices = Method{ID: 753, Class: ClassTable} // validationRequest, []finding
+	MethodBeginCount     = Method{ID: 754, Class: ClassQuery} // countBeginRequest, countState
+	MethodAddCountRows   = Method{ID: 755, Class: ClassQuery} // countRequest, a Kind for each row
+	MethodEndCount       = Method{ID: 756, Class: ClassQuery} // the ID of a count, none
+	MethodGetObjectRows  = Method{ID: 757, Class: ClassBulk}  // objectRowsRequest, []objectRows; to a worker
+	MethodCommitSlice    = Method{ID: 758, Class: ClassTable} // commitRequest, commitReply; to the owner
+	MethodReserveRecords = Method{ID: 759, Class: ClassTable} // reservationRequest, reservationReply; to the owner
+	MethodRestoreClaim   = Method{ID: 760, Class: ClassTable} // claimRequest, none
 )
 
 // MethodMeasureSpeed returns the result of peer.Monitor.MeasureSpeed. It needs cluster version 3.

@@ -37,9 +37,11 @@ func (n *node) startTables() *table.Service {
 		IsResponsive: func(peer model.Peer) bool { return cluster.IsReachable(peer.ID) },
 	}
 	tables := table.New(table.Config{
-		Store: n.catalog.Store, Cluster: cluster, CommitChange: n.storage.CommitSlices, MaxBytes: 1 << 30, Horizon: w.tableHorizon, Logger: discardingLogger,
+		NodeID: n.member.ID,
+		Store:  n.catalog.Store, Cluster: cluster, CommitChange: n.storage.CommitSlices, MaxBytes: 1 << 30, Horizon: w.tableHorizon, Logger: discardingLogger,
 	})
 	w.repeatTask(n.process, table.MaintenanceInterval, func() { tables.Maintain(context.Background()) })
+	w.repeatTask(n.process, 3*time.Second, func() { tables.PreloadTables(context.Background()) })
 	return tables
 }
 
@@ -50,11 +52,11 @@ func (c *sliceCluster) GetOwner(tenant string) model.NodeID {
 	return c.node.member.ID
 }
 
-func (c *sliceCluster) ListTableNodes(tenant string) []model.NodeID {
-	if nodes := c.selector.ListTableNodes(tenant); len(nodes) > 0 {
-		return nodes
+func (c *sliceCluster) ChooseTableNodes(tenant string, current []model.NodeID) (nodes, next []model.NodeID) {
+	if nodes, next = c.selector.ChooseTableNodes(tenant, current); len(nodes) == 0 {
+		return []model.NodeID{c.node.member.ID}, nil
 	}
-	return []model.NodeID{c.node.member.ID}
+	return nodes, next
 }
 
 func (c *sliceCluster) ListWorkers(tenant string, placementKeys []uint64) (workers []model.NodeID) {

@@ -200,7 +200,8 @@ func runTableSeed(seed uint64, hasFaults bool) (w *tableWorld) {
 	if hasFaults {
 		load.otherLevelRate, load.takeoverRate = 0.05, drawElement(w.random, 0, 0.1, 0.5)
 		w.horizon, w.maxTableBytes = drawElement(w.random, 4*time.Second, 15*time.Second, time.Minute), drawElement[int64](w.random, 12<<10, 1<<30, 1<<30)
-		w.forgettingRate = drawElement(w.random, 0, 0.5)
+		// Without reservations, two slices often have a common record.
+		w.forgettingRate, w.reservationTimeout = drawElement(w.random, 0, 0.5), drawElement(w.random, time.Nanosecond, table.DefaultReservationTimeout)
 		faults = slices.DeleteFunc(w.listTableFaults(), func(func()) bool { return w.drawChance(0.5) })
 		for _, rate := range rates {
 			*rate = drawElement(w.random, 0, 0, 0.01, 0.05)
@@ -277,7 +278,8 @@ func TestTableUnderRandomFaults(t *testing.T) {
 	for _, name := range []string{
 		"a spare object is written", "an unchecked object is written", "a slice is written again", "a flusher takes over from a running one",
 		"a count omits a copy", "a count finds two levels", "an object is abandoned", "the manifest is compacted", "garbage is collected",
-		"the manifest is rebuilt", "entries are purged", "a rollback is repaired",
+		"the manifest is rebuilt", "entries are purged", "a rollback is repaired", "a slice omits reserved records",
+		"a write omits the entries that its slice has committed",
 	} {
 		if eventCounts[name] == 0 && *tableSeedCount >= 100 {
 			t.Errorf("in none of %d seeds %s", *tableSeedCount, name)
@@ -298,8 +300,8 @@ func TestTableWithoutFaultsEncodesEachEntryOnce(t *testing.T) {
 	}
 }
 
-// A second encoding would take entries from the claims of other slices, which would then be encoded again too.
-func TestTableSliceWhoseHolderIsNeverCommittedIsEncodedOnce(t *testing.T) {
+// Only a slice whose copies were claimed by the dead flusher is written again, and neither leaves an unchecked object.
+func TestTableSliceWhoseHolderIsNeverCommittedChecksItsCopies(t *testing.T) {
 	for _, isClaimExpired := range []bool{false, true} {
 		w := newTableWorld(1)
 		defer w.stopTasks()
@@ -326,8 +328,8 @@ func TestTableSliceWhoseHolderIsNeverCommittedIsEncodedOnce(t *testing.T) {
 		}
 		w.startTask(flusher.process, func() { flusher.flushRecords(w.records) })
 		w.runFor(30 * time.Second)
-		hasSpareObject := w.eventCounts["a spare object is written"] > 0
-		if w.violation != nil || !record.isPublished || w.eventCounts["a slice is written again"] > 0 || hasSpareObject == isClaimExpired {
+		isChecked := record.isPublished && len(w.checkedLevels[len(w.checkedLevels)-1]) == len(record.copies)
+		if w.violation != nil || !isChecked || (w.eventCounts["a slice is written again"] == 0) != isClaimExpired {
 			t.Errorf("isClaimExpired %t: isPublished %t, events %v, violation %v", isClaimExpired, record.isPublished, w.eventCounts, w.violation)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
+	"ringlog/internal/replica"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/table"
@@ -51,6 +53,8 @@ type tableRecord struct {
 type tableRoles struct {
 	owner      model.NodeID
 	tableNodes []model.NodeID
+	// usesHandover keeps the previous table nodes until those have loaded.
+	usesHandover bool
 }
 
 type tableNode struct {
@@ -63,7 +67,7 @@ type tableNode struct {
 
 type tableWorld struct {
 	*world
-	horizon, maxEncodingTime time.Duration
+	horizon, maxEncodingTime, reservationTimeout time.Duration
 	// forgettingRate is the share of the commits in which the root forgets the earlier records of their partitions.
 	forgettingRate float64
 	maxTableBytes  int64
@@ -106,7 +110,7 @@ func newTableWorld(seed uint64) *tableWorld {
 }
 
 func (w *tableWorld) drawRoles() tableRoles {
-	roles := tableRoles{owner: formatTableNode(w.random.IntN(tableNodeCount))}
+	roles := tableRoles{owner: formatTableNode(w.random.IntN(tableNodeCount)), usesHandover: w.drawChance(0.5)}
 	for range 1 + w.random.IntN(3) {
 		roles.tableNodes = append(roles.tableNodes, formatTableNode(w.random.IntN(tableNodeCount)))
 	}
@@ -139,10 +143,12 @@ func (w *tableWorld) restartTableNode(host int) {
 		CompactionInterval: time.Second, DeletionDelay: time.Second, ReadConfirmedTime: func(context.Context) (time.Time, error) { return getTime(), nil },
 	})
 	n.tables = table.New(table.Config{
+		NodeID: formatTableNode(host), ReservationTimeout: w.reservationTimeout,
 		Store: n.catalog.Store, Cluster: n, CommitChange: w.commitSlices, MaxBytes: w.maxTableBytes, Horizon: w.horizon, Logger: discardingLogger,
 	})
 	w.tableNodes[host] = n
 	w.repeatTask(n.process, table.MaintenanceInterval, func() { n.tables.Maintain(context.Background()) })
+	w.repeatTask(n.process, 3*time.Second, func() { n.tables.PreloadTables(context.Background()) })
 }
 
 // commitSlices omits the measurement of the usage, which after a rebuild reads each object, here one request at a time.
@@ -161,8 +167,12 @@ func (w *tableWorld) commitSlices(ctx context.Context, transaction *catalog.Tran
 
 func (n *tableNode) GetOwner(string) model.NodeID { return n.world.roles[n.process.host].owner }
 
-func (n *tableNode) ListTableNodes(string) []model.NodeID {
-	return n.world.roles[n.process.host].tableNodes
+func (n *tableNode) ChooseTableNodes(_ string, current []model.NodeID) (nodes, next []model.NodeID) {
+	roles := n.world.roles[n.process.host]
+	if roles.usesHandover && len(current) > 0 {
+		return current, roles.tableNodes
+	}
+	return roles.tableNodes, nil
 }
 
 func (n *tableNode) ListWorkers(_ string, placementKeys []uint64) (workers []model.NodeID) {
@@ -247,12 +257,16 @@ func (n *tableNode) flushRecords(records []*tableRecord) {
 		}
 		return n.writeSlice(ctx, slice, w.sortCopies(copies))
 	})
-	if w.logEvent("host %d ends %v after %d writes: %v", n.process.host, source, writeCount, err); err != nil {
+	w.logEvent("host %d ends %v after %d writes: %v", n.process.host, source, writeCount, err)
+	if partial, isPartial := errors.AsType[*replica.PublishedRecordsError](err); isPartial {
+		w.countEvent("a slice omits reserved records")
+		source.IDs = partial.IDs
+	} else if err != nil {
 		w.countEvent("a slice fails")
 		return
 	}
 	for _, record := range records {
-		record.isPublished = true
+		record.isPublished = record.isPublished || source.IDs.Contains(record.id)
 	}
 	w.runWithoutFaults(w.checkRoot)
 }
@@ -262,6 +276,9 @@ func (n *tableNode) writeSlice(ctx context.Context, slice *table.Slice, copies [
 	kinds, err := slice.ClaimRows(ctx, w.computeRows(copies))
 	if err != nil {
 		return err
+	}
+	if slices.Contains(kinds, table.KindCommitted) {
+		w.countEvent("a write omits the entries that its slice has committed")
 	}
 	w.logEvent("host %d claims %v: entries %v have the kinds %v", n.process.host, slice.Source, copies, kinds)
 	w.sleep(w.drawDuration(0, drawElement(w.random, 100*time.Millisecond, time.Second, time.Second, w.maxEncodingTime)))

@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,8 @@ import (
 )
 
 // PublishSlice succeeds once the manifest has the entries of records, which are of one tenant. This node encodes them, and then calls
-// onUpload, perhaps repeatedly. It requires Config.Replicas and Config.GetTables.
+// onUpload, perhaps repeatedly. A *replica.PublishedRecordsError is as in table.Service.PublishSlice.
+// It requires Config.Replicas and Config.GetTables.
 func (c *Compactor) PublishSlice(ctx context.Context, partition model.PartitionID, records []*replica.Record, onUpload func()) error {
 	tenant, described, source := records[0].Tenant, merge.NewRecords(partition, records), catalog.Source{Partition: partition}
 	timeRange := model.EmptyTimeRange
@@ -30,7 +32,7 @@ func (c *Compactor) PublishSlice(ctx context.Context, partition model.PartitionI
 		}
 		return err
 	})
-	if err == nil {
+	if _, isPartial := errors.AsType[*replica.PublishedRecordsError](err); err == nil || isPartial {
 		c.metrics.published.Duplicates.Add(float64(duplicateCount))
 	} else if ctx.Err() == nil && c.isPermanentFailure(ctx, tenant, timeRange, err) {
 		return fmt.Errorf("%w: %w", replica.ErrNeedsLevel0, err)

@@ -35,15 +35,18 @@ func runWithSliceNode(t *testing.T, test func(*testing.T, *sliceNode)) {
 		n := &sliceNode{fixture: f}
 		n.node = f.newCompactorWithConfig(Config{Replicas: &n.payloads, GetTables: func() *table.Service { return n.tables }})
 		n.tables = table.New(table.Config{
-			Store: n.node.store, Cluster: n, CommitChange: n.node.CommitSlices, MaxBytes: 1 << 30, Logger: slog.New(slog.DiscardHandler),
+			NodeID: "0", Store: n.node.store, Cluster: n, CommitChange: n.node.CommitSlices, MaxBytes: 1 << 30, Logger: slog.New(slog.DiscardHandler),
 		})
 		test(t, n)
 	})
 }
 
-func (*sliceNode) GetOwner(string) model.NodeID         { return "0" }
-func (*sliceNode) ListTableNodes(string) []model.NodeID { return []model.NodeID{"0"} }
-func (*sliceNode) IsReachable(model.NodeID) bool        { return true }
+func (*sliceNode) GetOwner(string) model.NodeID  { return "0" }
+func (*sliceNode) IsReachable(model.NodeID) bool { return true }
+
+func (*sliceNode) ChooseTableNodes(string, []model.NodeID) (nodes, next []model.NodeID) {
+	return []model.NodeID{"0"}, nil
+}
 
 func (*sliceNode) ListWorkers(_ string, placementKeys []uint64) []model.NodeID {
 	return slices.Repeat([]model.NodeID{"0"}, len(placementKeys))

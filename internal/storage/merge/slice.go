@@ -79,7 +79,9 @@ func (m *localMerge) writeSlice(ctx context.Context) error {
 	indexesByRun := map[sliceRun][]uint32{}
 	for index, sorted := range w.entries {
 		run := sliceRun{kinds[index], GetDay(sorter.entries[sorted.index].Timestamp)}
-		indexesByRun[run] = append(indexesByRun[run], uint32(index))
+		if run.kind != table.KindCommitted {
+			indexesByRun[run] = append(indexesByRun[run], uint32(index))
+		}
 	}
 	placementKey := m.findOwnPlacementKey(m.Inputs[0][0].Summary.Tenant)
 	for _, run := range slices.SortedFunc(maps.Keys(indexesByRun), func(a, b sliceRun) int {

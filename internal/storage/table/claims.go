@@ -62,13 +62,39 @@ func (t *Table) beginClaim(request *claimRequest, now time.Time) (*claim, error)
 		return nil, errUnknownRoot
 	}
 	for _, other := range t.claims {
-		if other.sliceID == request.SliceID || shareRecord(other.source, request.Source) {
+		if other.isReplacedBy(request) {
 			t.endClaim(other)
 		}
 	}
+	return t.addClaim(request, now), nil
+}
+
+func (c *claim) isReplacedBy(request *claimRequest) bool {
+	return c.sliceID == request.SliceID || shareRecord(c.source, request.Source)
+}
+
+func (t *Table) addClaim(request *claimRequest, now time.Time) *claim {
 	own := &claim{sliceID: request.SliceID, source: request.Source, lastRenewal: now}
 	own.holder.claim, t.claims[own.sliceID] = own, own
-	return own, nil
+	return own
+}
+
+// restoreClaim adds a claim that another table has granted, unless a later one has replaced it. It needs no root, so it
+// precedes the new claims, which wait while a new table loads.
+func (t *Table) restoreClaim(request *claimRequest, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, other := range t.claims {
+		if other.isReplacedBy(request) {
+			return
+		}
+	}
+	own := t.addClaim(request, now)
+	for _, group := range request.Rows {
+		if group.Second >= t.horizon && group.countRows() > 0 {
+			t.indexGroup(&own.holder, group)
+		}
+	}
 }
 
 // claimRows returns the kind of each row, and claims the new ones. It returns errUnknownRoot without a current root.
@@ -116,14 +142,18 @@ func (t *Table) claimGroup(own *claim, group rowGroup, kinds []Kind) []Kind {
 	return kinds
 }
 
-func (t *Table) renewClaims(sliceIDs []uint64, now time.Time) {
+// renewClaims returns those of sliceIDs that have no claim.
+func (t *Table) renewClaims(sliceIDs []uint64, now time.Time) (unknownIDs []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, id := range sliceIDs {
 		if open := t.claims[id]; open != nil {
 			open.lastRenewal = now
+		} else {
+			unknownIDs = append(unknownIDs, id)
 		}
 	}
+	return unknownIDs
 }
 
 // uploadedRows is the rows that a checked or spare object of a slice has in one range.

@@ -31,9 +31,10 @@ type testCluster struct {
 	t      testing.TB
 	bucket *buckettest.Memory
 	nodes  []*testNode
-	// tableNodes holds the result of ListTableNodes.
-	tableNodes   atomic.Pointer[[]model.NodeID]
-	lastSequence atomic.Uint64
+	// tableNodes holds the result of ChooseTableNodes. It applies at once unless usesHandovers is set.
+	usesHandovers atomic.Bool
+	tableNodes    atomic.Pointer[[]model.NodeID]
+	lastSequence  atomic.Uint64
 }
 
 type testNode struct {
@@ -53,8 +54,7 @@ func newTestCluster(t testing.TB, nodeCount int, configure func(*Config, *catalo
 		n.client = transport.NewClient(transport.ClientConfig{ClusterID: transporttest.GetClusterID(t), Local: n.server, Logger: logger})
 		storeConfig := catalog.Config{Bucket: c.bucket, IsFeatureActive: func(version.Feature) bool { return true }}
 		config := Config{
-			ListNextTableNodes: func(string) []model.NodeID { return nil },
-			Cluster:            n, MaxBytes: 1 << 30, Scheduler: sched.New(2), Logger: logger,
+			NodeID: model.NodeID(strconv.Itoa(index)), Cluster: n, MaxBytes: 1 << 30, Scheduler: sched.New(2), Logger: logger,
 			DiskCache: require.Value(diskcache.Open(diskcache.Config{Directory: t.TempDir(), GetFreeBytes: vfs.GetFreeBytes})),
 			CommitChange: func(ctx context.Context, transaction *catalog.Transaction, change catalog.Change) error {
 				_, err := transaction.Commit(ctx, change)
@@ -85,9 +85,15 @@ func (c *testCluster) setTableNodes(indexes ...int) {
 	c.tableNodes.Store(&ids)
 }
 
-func (n *testNode) GetOwner(string) model.NodeID         { return "0" }
-func (n *testNode) ListTableNodes(string) []model.NodeID { return *n.cluster.tableNodes.Load() }
-func (n *testNode) IsReachable(model.NodeID) bool        { return true }
+func (n *testNode) GetOwner(string) model.NodeID  { return "0" }
+func (n *testNode) IsReachable(model.NodeID) bool { return true }
+
+func (n *testNode) ChooseTableNodes(_ string, current []model.NodeID) (nodes, next []model.NodeID) {
+	if next = *n.cluster.tableNodes.Load(); n.cluster.usesHandovers.Load() && len(current) > 0 {
+		return current, next
+	}
+	return next, nil
+}
 
 func (n *testNode) ListWorkers(_ string, placementKeys []uint64) []model.NodeID {
 	return slices.Repeat([]model.NodeID{"0"}, len(placementKeys))
@@ -119,18 +125,25 @@ func (c *testCluster) newSource() catalog.Source {
 
 // publishRun publishes run as one slice of node 0, and returns how many of its entries have each kind.
 func (c *testCluster) publishRun(run model.Run) (kindCounts [3]int) {
-	require.NoError(c.t, c.nodes[0].PublishSlice(c.t.Context(), testTenant, c.newSource(), func(ctx context.Context, slice *Slice) error {
+	require.NoError(c.t, c.publishSource(0, c.newSource(), run, func(claimedCounts [3]int) { kindCounts = claimedCounts }))
+	return kindCounts
+}
+
+// publishSource publishes run as the content of source. Each write calls onClaim before its upload.
+func (c *testCluster) publishSource(nodeIndex int, source catalog.Source, run model.Run, onClaim func(kindCounts [3]int)) error {
+	return c.nodes[nodeIndex].PublishSlice(c.t.Context(), testTenant, source, func(ctx context.Context, slice *Slice) error {
 		var hasher Hasher
 		kinds, err := slice.ClaimRows(ctx, hasher.AppendRows(nil, run))
 		if err != nil {
 			return err
 		}
-		var entries [3][]model.Entry
+		var entries [KindCommitted + 1][]model.Entry
 		for index, kind := range kinds {
 			entries[kind] = append(entries[kind], run.Entries[index])
 		}
-		for kind := range entries {
-			if kindCounts[kind] = len(entries[kind]); kindCounts[kind] == 0 {
+		onClaim([3]int{len(entries[KindNew]), len(entries[KindCopy]), len(entries[KindUnchecked])})
+		for kind := range entries[:KindCommitted] {
+			if len(entries[kind]) == 0 {
 				continue
 			}
 			part, object, writer := model.Run{Key: run.Key, Entries: entries[kind]}, slice.NewObject(), block.NewObjectWriter(nil, block.WriterOptions{})
@@ -143,8 +156,7 @@ func (c *testCluster) publishRun(run model.Run) (kindCounts [3]int) {
 			slice.AddObject(object, hasher.AppendRows(nil, part), model.AllTime)
 		}
 		return nil
-	}))
-	return kindCounts
+	})
 }
 
 // waitUntilOwnerIsIdle returns after the announcement of the last commit, which follows the replies to its slices.

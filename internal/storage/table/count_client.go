@@ -36,7 +36,11 @@ func (s *Service) BeginCount(ctx context.Context, tenant string, manifest *catal
 	if err != nil {
 		return Count{}, err
 	}
-	return s.beginCountOn(ctx, s.config.Cluster.ListTableNodes(tenant), tenant, named, timeRange)
+	nodes, err := s.listTableNodes(ctx, tenant)
+	if err != nil {
+		return Count{}, err
+	}
+	return s.beginCountOn(ctx, nodes, tenant, named, timeRange)
 }
 
 func (s *Service) beginCountOn(ctx context.Context, nodes []model.NodeID, tenant string, named *namedRoot, timeRange model.TimeRange) (Count, error) {

@@ -43,13 +43,11 @@ type cachedRows struct {
 // getRowsKey has the prefix of the tenant's objects, so an erasure of those selects it.
 func (o *object) getRowsKey() string { return o.getKey() + ".rows" }
 
-// cacheRows caches all rows of an object until they have passed the horizon, and returns them as a batch.
-func (s *Service) cacheRows(described *object, rows []Row) batch {
-	encoded := divideRows(rows, 1)[0].batch
-	if data, err := encodeMessage(cachedRows{ID: described.ID, Rows: encoded}); err == nil {
+// cacheRows caches all rows of an object until they have passed the horizon.
+func (s *Service) cacheRows(described *object, rows batch) {
+	if data, err := encodeMessage(cachedRows{ID: described.ID, Rows: rows}); err == nil {
 		s.config.DiskCache.Write(described.getRowsKey(), []diskcache.Range{{Data: data}}, s.config.Horizon+idleTimeout)
 	}
-	return encoded
 }
 
 func (s *Service) readCachedRows(described *object) (_ batch, isCached bool) {
@@ -90,7 +88,9 @@ func (s *Service) getRows(ctx context.Context, described *object) (batch, error)
 		return nil, fmt.Errorf("decode the rows of object %s: %w", described.getKey(), err)
 	}
 	s.metrics.decodedRows.Add(float64(len(rows)))
-	return s.cacheRows(described, rows), nil
+	encoded := divideRows(rows, 1)[0].batch
+	s.cacheRows(described, encoded)
+	return encoded, nil
 }
 
 // isDamage reports whether err will probably last. A wrong guess only moves the horizon.

@@ -182,6 +182,23 @@ func (b batch) selectRange(digests Range) (selected batch) {
 	return selected
 }
 
+// divideByRange returns the result of selectRange for each range, in one pass.
+func (b batch) divideByRange(rangeCount int) []batch {
+	divided, parts := make([]batch, rangeCount), make([][]byte, rangeCount)
+	for _, group := range b {
+		for row := range slices.Chunk(group.Data, rowBytes) {
+			index := getRangeIndex((*Digest)(row), rangeCount)
+			parts[index] = append(parts[index], row...)
+		}
+		for index, data := range parts {
+			if data != nil {
+				divided[index], parts[index] = append(divided[index], rowGroup{Second: group.Second, Data: data}), nil
+			}
+		}
+	}
+	return divided
+}
+
 // rangeRows is the rows for one table node.
 type rangeRows struct {
 	batch batch
@@ -243,6 +260,8 @@ const (
 	// KindUnchecked means that the entry precedes the horizon, or has another level than its copy. A flusher writes it
 	// to an unchecked object.
 	KindUnchecked
+	// KindCommitted means that an earlier write of the same slice has committed the entry. A flusher omits it.
+	KindCommitted
 )
 
 // scatterKinds stores the reply of a table node about r in kinds.

@@ -92,6 +92,7 @@ func newTableHandler[Request, Reply any](s *Service, serve func(context.Context,
 // tableCall is a call of one method on all table nodes of a tenant.
 type tableCall[Request any] struct {
 	tenant string
+	// nodes has an element for each range, which is empty if the range needs no call.
 	nodes  []model.NodeID
 	method transport.Method
 	// root, if not nil, is sent with each request.
@@ -106,6 +107,9 @@ func callTables[Reply, Request any](ctx context.Context, s *Service, call tableC
 	replies := make([]Reply, len(call.nodes))
 	return replies, s.environment.RunTasks(len(call.nodes), len(call.nodes), func(index int) (err error) {
 		request := tableRequest[*Request]{Table: tableKey{Tenant: call.tenant, Range: Range{Index: index, Count: len(call.nodes)}}}
+		if call.nodes[index] == "" {
+			return nil
+		}
 		if request.Body = call.getRequest(index); request.Body == nil {
 			return nil
 		}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -40,8 +41,9 @@ const (
 type Cluster interface {
 	// GetOwner returns the node that commits the tenant's slices.
 	GetOwner(tenant string) model.NodeID
-	// ListTableNodes returns a node for each range, and at least one.
-	ListTableNodes(tenant string) []model.NodeID
+	// ChooseTableNodes returns a node for each range, and at least one. current is empty, or is the previous result. Only a failure
+	// should make nodes differ from it. next is empty, or is what a handover should make of nodes. It must not call the Service.
+	ChooseTableNodes(tenant string, current []model.NodeID) (nodes, next []model.NodeID)
 	// ListWorkers returns, for each of placementKeys, the reachable node that most likely caches the objects with that key.
 	ListWorkers(tenant string, placementKeys []uint64) []model.NodeID
 	IsReachable(node model.NodeID) bool
@@ -51,12 +53,13 @@ type Cluster interface {
 
 // Config configures a Service. DiskCache, Scheduler, Memory and Registerer may be nil.
 type Config struct {
+	NodeID  model.NodeID
 	Store   *catalog.Store
 	Cluster Cluster
 	// CommitChange commits the slices in change, and adds to it what does not depend on their validation.
 	CommitChange func(ctx context.Context, transaction *catalog.Transaction, change catalog.Change) error
-	// ListNextTableNodes returns what Cluster.ListTableNodes will soon return, or nil if that is not changing. Run requires it.
-	ListNextTableNodes func(tenant string) []model.NodeID
+	// ReservationTimeout is how long a slice keeps its records from other slices after its last renewal.
+	ReservationTimeout time.Duration
 	// MaxBytes bounds the tables of this node together.
 	MaxBytes int64
 	// Horizon is how far a table reaches back from the newest committed timestamp that has passed.
@@ -102,9 +105,8 @@ type servedTable struct {
 
 // New returns a Service. It starts no goroutine.
 func New(config Config) *Service {
-	if config.Horizon == 0 {
-		config.Horizon = DefaultHorizon
-	}
+	config.Horizon = cmp.Or(config.Horizon, DefaultHorizon)
+	config.ReservationTimeout = cmp.Or(config.ReservationTimeout, DefaultReservationTimeout)
 	environment := config.Store.Environment()
 	return &Service{
 		config: config, environment: environment, metrics: newServiceMetrics(config.Registerer),
@@ -124,6 +126,8 @@ func (s *Service) ListHandlers() map[transport.Method]Handler {
 		transport.MethodAddCountRows:   newTableHandler(s, s.serveCountRows),
 		transport.MethodEndCount:       newTableHandler(s, s.serveCountEnd),
 		transport.MethodGetObjectRows:  newHandler(s.serveObjectRows),
+		transport.MethodRestoreClaim:   newTableHandler(s, s.serveRestoration),
+		transport.MethodReserveRecords: newHandler(s.serveReservation),
 		transport.MethodCommitSlice:    newHandler(s.serveCommit),
 	}
 }
@@ -141,7 +145,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer preloads.Wait()
 	preloads.Go(func() {
 		for s.environment.Sleep(ctx, preloadInterval) == nil {
-			s.preloadTables(ctx)
+			s.PreloadTables(ctx)
 		}
 	})
 	for s.environment.Sleep(ctx, MaintenanceInterval) == nil {
@@ -150,13 +154,13 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// Maintain removes what has expired, and renews the claims of this node's slices.
+// Maintain removes what has expired, and renews the reservations and claims of this node's slices.
 func (s *Service) Maintain(ctx context.Context) {
 	now := s.environment.MonotonicNow()
 	s.mutex.Lock()
 	maps.DeleteFunc(s.tables, func(_ tableKey, t *servedTable) bool { return now.Sub(t.lastUse) >= idleTimeout })
 	maps.DeleteFunc(s.tenants, func(_ string, state *tenantState) bool {
-		return now.Sub(state.lastUse) >= idleTimeout && len(state.claimTimes)+len(state.queue) == 0 && !state.isCommitting
+		return now.Sub(state.lastUse) >= idleTimeout && len(state.openSlices)+len(state.queue) == 0 && !state.isCommitting
 	})
 	tables := slices.Collect(maps.Values(s.tables))
 	s.mutex.Unlock()
@@ -164,7 +168,7 @@ func (s *Service) Maintain(ctx context.Context) {
 		t.removeExpired(now)
 	}
 	s.limitMemory()
-	s.renewClaims(ctx, now)
+	s.renewSlices(ctx)
 }
 
 func (s *Service) ensureTable(key tableKey) (*servedTable, error) {
@@ -229,10 +233,11 @@ func (s *Service) runInSlot(ctx context.Context, class sched.Class, tenant strin
 	return s.config.Scheduler.Run(ctx, sched.Request{Class: class, Tenant: tenant, Priority: -1}, func(func() error) error { return compute() })
 }
 
-// runWithRows calls compute until t has the rows that it needs.
-func (s *Service) runWithRows(ctx context.Context, t *servedTable, class sched.Class, compute func() error) error {
+// runWithRows calls compute until t has the rows that it needs. It takes no CPU slot: the whole tenant waits for the slowest
+// table, and all tables together need about 1% of the CPU time of a burst.
+func (s *Service) runWithRows(ctx context.Context, t *servedTable, compute func() error) error {
 	for hasLock := false; ; {
-		err := s.runInSlot(ctx, class, t.key.Tenant, compute)
+		err := compute()
 		missing, isMissing := errors.AsType[*missingRowsError](err)
 		switch {
 		case !isMissing:
@@ -257,9 +262,9 @@ func (s *Service) serveClaim(ctx context.Context, t *servedTable, request *claim
 		kinds, err = t.claimRows(request, s.environment.MonotonicNow())
 		return err
 	}
-	if err = s.runWithRows(ctx, t, sched.Round, claimRows); errors.Is(err, errUnknownRoot) {
+	if err = s.runWithRows(ctx, t, claimRows); errors.Is(err, errUnknownRoot) {
 		if err = s.readCurrentRoot(ctx, t); err == nil {
-			err = s.runWithRows(ctx, t, sched.Round, claimRows)
+			err = s.runWithRows(ctx, t, claimRows)
 		}
 	}
 	return kinds, err
@@ -288,16 +293,18 @@ func (s *Service) readCurrentRoot(ctx context.Context, t *servedTable) error {
 	return t.addRoot(listed, s.environment.MonotonicNow())
 }
 
-func (s *Service) serveRenewal(_ context.Context, t *servedTable, sliceIDs *[]uint64) (struct{}, error) {
-	t.renewClaims(*sliceIDs, s.environment.MonotonicNow())
+func (s *Service) serveRenewal(_ context.Context, t *servedTable, sliceIDs *[]uint64) ([]uint64, error) {
+	return t.renewClaims(*sliceIDs, s.environment.MonotonicNow()), nil
+}
+
+func (s *Service) serveRestoration(_ context.Context, t *servedTable, request *claimRequest) (struct{}, error) {
+	t.restoreClaim(request, s.environment.MonotonicNow())
 	return struct{}{}, nil
 }
 
-func (s *Service) serveUpload(ctx context.Context, t *servedTable, request *uploadRequest) (struct{}, error) {
-	return struct{}{}, s.runInSlot(ctx, sched.Round, t.key.Tenant, func() error {
-		t.addUploadedRows(request, s.environment.MonotonicNow())
-		return nil
-	})
+func (s *Service) serveUpload(_ context.Context, t *servedTable, request *uploadRequest) (struct{}, error) {
+	t.addUploadedRows(request, s.environment.MonotonicNow())
+	return struct{}{}, nil
 }
 
 // validationRequest without slices only announces its root.
@@ -307,7 +314,7 @@ type validationRequest struct {
 }
 
 func (s *Service) serveValidation(ctx context.Context, t *servedTable, request *validationRequest) (findings []finding, err error) {
-	err = s.runWithRows(ctx, t, sched.Round, func() (err error) {
+	err = s.runWithRows(ctx, t, func() (err error) {
 		findings, err = t.validateSlices(request.Root, request.Slices, s.environment.MonotonicNow())
 		return err
 	})
@@ -320,7 +327,7 @@ type countBeginRequest struct {
 }
 
 func (s *Service) serveCountBegin(ctx context.Context, t *servedTable, request *countBeginRequest) (state countState, err error) {
-	err = s.runWithRows(ctx, t, sched.Search, func() (err error) {
+	err = s.runWithRows(ctx, t, func() (err error) {
 		state, err = t.beginCount(s.environment.Random(), request.Root, request.Seconds, s.environment.MonotonicNow())
 		return err
 	})

@@ -55,20 +55,6 @@ func TestNewTableLoadsCachedRowsAndDecodesLostOnes(t *testing.T) {
 	require.Equal(t, testTenant, tenant) // An erasure selects the cached files of a tenant by that.
 }
 
-func TestOwnerPreloadsTheNextTableNodes(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 4, func(config *Config, _ *catalog.Config) {
-		config.ListNextTableNodes = func(string) []model.NodeID { return []model.NodeID{"3"} }
-	})
-	c.publishRun(newRun(0, 500))
-	c.waitUntilOwnerIsIdle()
-	c.nodes[0].preloadTables(t.Context())
-	require.Equal(t, 500, testutil.ToFloat64(c.nodes[3].metrics.loadedRows))
-	c.setTableNodes(3)
-	require.Equal(t, [3]int{KindCopy: 100}, c.publishRun(newRun(0, 100)))
-	require.Equal(t, 500, testutil.ToFloat64(c.nodes[3].metrics.loadedRows))
-}
-
 func TestUnreadableObjectMovesTheHorizon(t *testing.T) {
 	t.Parallel()
 	for name, damageObject := range map[string]func(*testCluster, *catalog.Object) error{
@@ -182,6 +168,7 @@ func TestDividedRowsKeepTheirIndexes(t *testing.T) {
 	restored, whole := make([]Row, len(rows)), divideRows(rows, 1)[0].batch
 	for rangeIndex, part := range divideRows(rows, 5) {
 		require.Equal(t, require.Value(encodeMessage(part.batch)), require.Value(encodeMessage(whole.selectRange(Range{Index: rangeIndex, Count: 5}))))
+		require.Equal(t, part.batch, whole.divideByRange(5)[rangeIndex])
 		for _, group := range part.batch {
 			for index := range group.countRows() {
 				digest, level := group.getRow(index)
@@ -224,6 +211,9 @@ func TestMessageEncodings(t *testing.T) {
 	goldentest.RequireMessage[countRequest](t, "count-request.cbor")
 	goldentest.RequireMessage[objectRowsRequest](t, "object-rows-request.cbor")
 	goldentest.RequireMessage[objectRows](t, "object-rows-reply.cbor")
+	goldentest.RequireMessage[ownerRequest](t, "owner-request.cbor")
+	goldentest.RequireMessage[reservationRequest](t, "reservation-request.cbor")
+	goldentest.RequireMessage[reservationReply](t, "reservation-reply.cbor")
 	goldentest.RequireMessage[commitRequest](t, "commit-request.cbor")
 	goldentest.RequireMessage[commitReply](t, "commit-reply.cbor")
 }

@@ -4,85 +4,123 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
 
-// This file is the flusher's side of the protocol.
+// This file is the flusher's side of the protocol up to the upload, and submit.go the rest.
 
 const (
 	// failoverTimeout is how long a slice waits for a table node or an owner, which covers their replacement.
 	failoverTimeout = 30 * time.Second
 	// retryDelay is the time between its attempts.
 	retryDelay = 250 * time.Millisecond
-	// renewalAge is the time after which a claim is renewed. renewalTimeout keeps a silent node from delaying later renewals.
-	renewalAge, renewalTimeout = 2 * time.Second, time.Second
+	// attemptTimeout ends an attempt, so that the next one uses the current nodes.
+	attemptTimeout = 5 * time.Second
+	// refusalDelay keeps a replica from asking continually for records that a peer has reserved.
+	refusalDelay = time.Second
 	// maxTransactionAge is how long a flusher allocates object IDs in an epoch without reading the manifest again.
 	maxTransactionAge = 10 * time.Second
-	// maxWaitCount is the number of verdictWaiting after which a slice commits its spare objects as unchecked ones. Encoding it again
-	// would take entries from the claims of other slices. Those would be encoded again in turn, and with many resends that never ends.
-	maxWaitCount = 4
 	// maxWriteCount bounds how often one call of PublishSlice encodes its records.
 	maxWriteCount = 4
 )
 
 // Slice is some records of a tenant that one flusher publishes. It serves one goroutine.
 type Slice struct {
-	// Source names the records. It omits those that the manifest is known to have.
+	// Source names the records. It omits those that the manifest is known to have, and those of other slices.
 	Source catalog.Source
 
 	service   *Service
 	tenant    string
-	id        uint64
+	open      *openSlice
 	allocator catalog.Allocator
-	// hasExpired and waitCount record the verdicts so far.
+	// hasExpired is set once the slice has had verdictExpired.
 	hasExpired bool
-	waitCount  int
-	// rows and kinds are the argument and the result of ClaimRows.
-	rows  []Row
-	kinds []Kind
-	// objectRows and arrivals are parallel to objects.
-	arrivals   []model.TimeRange
-	objects    []catalog.Object
-	objectRows [][]Row
+	// rowCount is the number of entries that the objects must have.
+	rowCount int
+	objects  []sliceObject
+	// committedRows holds the rows of the checked objects that were committed ahead of the others.
+	committedRows []batch
 }
 
-// PublishSlice returns nil once the tenant's manifest has all entries of the records in source.
+// sliceObject is an uploaded object that is not committed yet.
+type sliceObject struct {
+	catalog.Object
+	arrivals model.TimeRange
+	rows     batch
+}
+
+// PublishSlice returns nil once the tenant's manifest has all entries of the records in source. It returns a
+// *replica.PublishedRecordsError if it has left some of them to the slice of another replica.
 //
 // It calls write, which reads and sorts the records of Slice.Source, calls ClaimRows, and then for each object NewObject
 // and, after its upload, AddObject. write should release its memory when it returns, since the commit takes about a
 // second. It is called again if the copies of the slice change before the commit, or if the owner fails during it.
 func (s *Service) PublishSlice(ctx context.Context, tenant string, source catalog.Source, write func(context.Context, *Slice) error) error {
-	slice := &Slice{service: s, tenant: tenant, id: s.environment.Random()}
-	defer s.updateTenant(tenant, func(state *tenantState) { delete(state.claimTimes, slice.id) })
+	open := &openSlice{id: s.environment.Random(), startTime: s.environment.MonotonicNow()}
+	s.updateTenant(tenant, func(state *tenantState) { state.openSlices[open.id] = open })
+	defer s.updateTenant(tenant, func(state *tenantState) { delete(state.openSlices, open.id) })
+	slice := &Slice{Source: source, service: s, tenant: tenant, open: open}
+	if err := slice.reserveRecords(ctx); err != nil {
+		return err
+	}
+	reservedIDs, err := slice.Source.IDs, error(nil)
+	if len(reservedIDs) == 0 {
+		err = s.environment.Sleep(ctx, refusalDelay)
+	} else {
+		err = slice.writeUntilCommitted(ctx, write)
+	}
+	if omittedCount := source.IDs.Len() - reservedIDs.Len(); err == nil && omittedCount > 0 {
+		s.metrics.omittedRecords.Add(float64(omittedCount))
+		return &replica.PublishedRecordsError{IDs: reservedIDs}
+	}
+	return err
+}
+
+func (l *Slice) reserveRecords(ctx context.Context) error {
+	s := l.service
+	defer s.measurePhase("reserve")()
+	request := reservationRequest{ownerRequest: ownerRequest{Tenant: l.tenant}, SliceID: l.open.id, Source: l.Source}
+	return s.retryUntilFailover(ctx, func(ctx context.Context) error {
+		reply, err := s.sendReservation(ctx, request)
+		l.Source.IDs = reply.IDs
+		return err
+	})
+}
+
+func (l *Slice) writeUntilCommitted(ctx context.Context, write func(context.Context, *Slice) error) error {
+	s, cause := l.service, rewriteCause("")
 	for writeCount := 0; ; writeCount++ {
-		transaction, isCurrent, err := s.beginTransaction(ctx, tenant, writeCount == 0)
+		transaction, isCurrent, err := s.beginTransaction(ctx, l.tenant, writeCount == 0)
 		if err != nil {
 			return err
 		}
 		// The caller releases the records, which a root from before a rollback of the bucket must not permit.
 		if isCurrent {
-			if source.IDs = source.IDs.Subtract(transaction.GetSourceIDs(source.Partition)); len(source.IDs) == 0 {
+			if l.Source.IDs = l.Source.IDs.Subtract(transaction.GetSourceIDs(l.Source.Partition)); len(l.Source.IDs) == 0 {
 				return nil
 			}
 		}
 		if writeCount == maxWriteCount {
-			return status.Errorf(status.Unavailable, "a slice of tenant %q was encoded %d times without a commit", tenant, writeCount)
+			return status.Errorf(status.Unavailable, "a slice of tenant %q was encoded %d times without a commit, last because of %s",
+				l.tenant, writeCount, cause)
 		}
 		if writeCount > 0 {
-			s.metrics.repeatedWrites.Inc()
+			s.metrics.repeatedWrites.WithLabelValues(string(cause)).Inc()
 		}
-		slice.Source, slice.allocator, slice.rows, slice.objects = source, transaction.NewAllocator(0), nil, nil
-		if err := write(ctx, slice); err != nil {
+		l.allocator, l.objects, l.rowCount = transaction.NewAllocator(0), nil, -1
+		endPhase := s.measurePhase("write")
+		if err := write(ctx, l); err != nil {
 			return err
 		}
-		if isCommitted, err := slice.commit(ctx); isCommitted || err != nil {
+		endPhase()
+		if cause, err = l.commitObjects(ctx); cause == "" || err != nil {
 			return err
 		}
 	}
@@ -107,44 +145,71 @@ func (s *Service) beginTransaction(ctx context.Context, tenant string, acceptsCa
 
 // retryUntilFailover repeats call until it succeeds, or for failoverTimeout.
 func (s *Service) retryUntilFailover(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, failoverTimeout)
-	defer cancel()
 	for start := s.environment.MonotonicNow(); ; {
-		err := call(ctx)
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		err := call(attemptContext)
+		cancel()
 		if err == nil || s.environment.MonotonicNow().Sub(start) >= failoverTimeout || s.environment.Sleep(ctx, retryDelay) != nil {
 			return err
 		}
 	}
 }
 
-// ClaimRows returns the kind of each of rows, which are those of all entries of the slice, without duplicates. It retains
-// rows, and discards the objects of an earlier call. The caller must not hold a CPU slot.
-func (l *Slice) ClaimRows(ctx context.Context, rows []Row) (_ []Kind, err error) {
-	l.rows, l.objects, l.objectRows, l.arrivals = rows, nil, nil, nil
-	if l.kinds, err = l.claimRows(ctx); err == nil {
-		l.service.metrics.uncheckedRows.Add(float64(countUnchecked(l.kinds)))
+// ClaimRows returns the kind of each of rows, which are those of all entries of the slice, without duplicates. It discards
+// the objects of an earlier call. The caller must not hold a CPU slot.
+func (l *Slice) ClaimRows(ctx context.Context, rows []Row) ([]Kind, error) {
+	s := l.service
+	defer s.measurePhase("claim")()
+	l.setClaimedRows(nil, layout{})
+	kinds, known, err := l.sendClaims(ctx, rows)
+	if err != nil {
+		return nil, fmt.Errorf("claim the entries of a slice of tenant %q: %w", l.tenant, err)
 	}
-	return l.kinds, err
+	l.markCommittedRows(rows, kinds)
+	l.objects, l.rowCount = nil, len(rows)-bytes.Count(kinds, []Kind{KindCommitted})
+	s.metrics.uncheckedRows.WithLabelValues("claim").Add(float64(bytes.Count(kinds, []Kind{KindUnchecked})))
+	newRows := make([]Row, 0, bytes.Count(kinds, []Kind{KindNew}))
+	for index, kind := range kinds {
+		if kind == KindNew {
+			newRows = append(newRows, rows[index])
+		}
+	}
+	if open := l.setClaimedRows(divideRows(newRows, 1)[0].batch, known); open.claimedRows != nil {
+		s.restoreClaim(ctx, l.tenant, open, known.listIncomingNodes())
+	}
+	return kinds, nil
 }
 
-func (l *Slice) claimRows(ctx context.Context) ([]Kind, error) {
-	s, kinds := l.service, make([]Kind, len(l.rows))
-	s.updateTenant(l.tenant, func(state *tenantState) { state.claimTimes[l.id] = s.environment.MonotonicNow() })
-	var nodes []model.NodeID
+// setClaimedRows tells the renewals what the current nodes of known have, and returns a copy of their state.
+func (l *Slice) setClaimedRows(rows batch, known layout) (open openSlice) {
+	l.service.updateTenant(l.tenant, func(*tenantState) {
+		l.open.source, l.open.claimedRows, l.open.layoutVersion = l.Source, rows, known.Version
+		l.open.renewalTime = l.service.environment.MonotonicNow()
+		open = *l.open
+	})
+	return open
+}
+
+// sendClaims returns the kinds of rows, and the layout whose tables have decided them.
+func (l *Slice) sendClaims(ctx context.Context, rows []Row) (kinds []Kind, known layout, _ error) {
+	s := l.service
+	kinds = make([]Kind, len(rows))
 	var divided []rangeRows
 	// claimedNodes holds the node that has answered for each range, so that a failure repeats only its own claim.
 	var claimedNodes []model.NodeID
 	err := s.retryUntilFailover(ctx, func(ctx context.Context) error {
-		if nodes = s.config.Cluster.ListTableNodes(l.tenant); len(nodes) != len(divided) {
-			divided, claimedNodes = divideRows(l.rows, len(nodes)), make([]model.NodeID, len(nodes))
+		if known = s.getKnownLayout(l.tenant); len(known.Nodes) != len(divided) {
+			divided, claimedNodes = divideRows(rows, len(known.Nodes)), make([]model.NodeID, len(known.Nodes))
 		}
+		// The claims of the other ranges must outlast the failover of one.
+		defer l.setClaimedRows(batch{}, known)
 		replies, err := callTables[*[]Kind](ctx, s, tableCall[claimRequest]{
-			tenant: l.tenant, nodes: nodes, method: transport.MethodClaimRows,
+			tenant: l.tenant, nodes: known.Nodes, method: transport.MethodClaimRows,
 			getRequest: func(index int) *claimRequest {
-				if claimedNodes[index] == nodes[index] || len(divided[index].batch) == 0 {
+				if claimedNodes[index] == known.Nodes[index] {
 					return nil
 				}
-				return &claimRequest{SliceID: l.id, Source: l.Source, Rows: divided[index].batch}
+				return &claimRequest{SliceID: l.open.id, Source: l.Source, Rows: divided[index].batch}
 			},
 		})
 		for index, reply := range replies {
@@ -152,151 +217,34 @@ func (l *Slice) claimRows(ctx context.Context) ([]Kind, error) {
 				if err := divided[index].scatterKinds(kinds, *reply); err != nil {
 					return err
 				}
-				claimedNodes[index] = nodes[index]
+				claimedNodes[index] = known.Nodes[index]
 			}
 		}
 		return err
 	})
-	if err != nil {
-		return nil, fmt.Errorf("claim the entries of a slice of tenant %q: %w", l.tenant, err)
+	return kinds, known, err
+}
+
+func (l *Slice) markCommittedRows(rows []Row, kinds []Kind) {
+	isCommitted := map[Digest]bool{}
+	for _, group := range slices.Concat(l.committedRows...) {
+		for index := range group.countRows() {
+			digest, _ := group.getRow(index)
+			isCommitted[*digest] = true
+		}
 	}
-	return kinds, nil
+	for index := 0; index < len(rows) && len(isCommitted) > 0; index++ {
+		if isCommitted[rows[index].Digest] {
+			kinds[index] = KindCommitted
+		}
+	}
 }
 
 // NewObject is catalog.Transaction.NewObject.
 func (l *Slice) NewObject() catalog.Object { return l.allocator.NewObject() }
 
-// AddObject adds an uploaded object to the slice. It retains rows, which has the row of each entry, in any order.
-// arrivals contains the model.Entry.Arrival of each entry.
+// AddObject adds an uploaded object to the slice. rows has the row of each entry, in any order. arrivals contains the
+// model.Entry.Arrival of each entry.
 func (l *Slice) AddObject(uploaded catalog.Object, rows []Row, arrivals model.TimeRange) {
-	l.objects, l.objectRows, l.arrivals = append(l.objects, uploaded), append(l.objectRows, rows), append(l.arrivals, arrivals)
-}
-
-// checkObjects refuses a slice whose rows do not describe its objects, since the tables trust them.
-func (l *Slice) checkObjects() error {
-	rowCount := 0
-	for index, rows := range l.objectRows {
-		if uploaded := &l.objects[index]; int64(len(rows)) != uploaded.Section.EntryCount || uploaded.IsChecked && uploaded.IsSpare {
-			return fmt.Errorf("object %s has %d rows for %d entries, or is both checked and spare", uploaded.Key(), len(rows), uploaded.Section.EntryCount)
-		}
-		rowCount += len(rows)
-	}
-	if rowCount != len(l.rows) || rowCount == 0 {
-		return fmt.Errorf("the objects of a slice have %d entries, and its claim has %d", rowCount, len(l.rows))
-	}
-	return nil
-}
-
-// sendObjectRows caches the rows of the objects, and sends them to the tables. A table that it fails to reach loads them.
-func (l *Slice) sendObjectRows(ctx context.Context) {
-	s := l.service
-	nodes := s.config.Cluster.ListTableNodes(l.tenant)
-	requests := make([]uploadRequest, len(nodes))
-	for index, rows := range l.objectRows {
-		if uploaded := &l.objects[index]; uploaded.IsChecked || uploaded.IsSpare {
-			described := newSliceObject(uploaded, l.arrivals[index])
-			s.cacheRows(&described, rows)
-			for rangeIndex, part := range divideRows(rows, len(nodes)) {
-				request := &requests[rangeIndex]
-				request.SliceID = l.id
-				request.Objects = append(request.Objects, uploadedRows{Object: described, IsSpare: uploaded.IsSpare, Rows: part.batch})
-			}
-		}
-	}
-	l.objectRows = nil
-	if len(requests[0].Objects) > 0 {
-		_, _ = callTables[struct{}](ctx, s, tableCall[uploadRequest]{
-			tenant: l.tenant, nodes: nodes, method: transport.MethodAddObjectRows, getRequest: func(index int) *uploadRequest { return &requests[index] },
-		})
-	}
-}
-
-// commit submits the slice until the owner commits it, or until it must be written again.
-func (l *Slice) commit(ctx context.Context) (isCommitted bool, _ error) {
-	if err := l.checkObjects(); err != nil {
-		return false, err
-	}
-	s := l.service
-	start := s.environment.MonotonicNow()
-	l.sendObjectRows(ctx)
-	for s.environment.MonotonicNow().Sub(start) < maxQueueTime {
-		// A failed call discards the objects, so none is made to an owner that is known to be down.
-		var owner model.NodeID
-		if err := s.retryUntilFailover(ctx, func(context.Context) error {
-			if owner = s.config.Cluster.GetOwner(l.tenant); !s.config.Cluster.IsReachable(owner) {
-				return status.Errorf(status.Unavailable, "node %s, the owner of tenant %q, is unreachable", owner, l.tenant)
-			}
-			return nil
-		}); err != nil {
-			return false, err
-		}
-		request := commitRequest{Tenant: l.tenant, SliceID: l.id, Source: l.Source, Objects: l.objects, Arrivals: l.arrivals}
-		reply, err := callNode[commitReply](ctx, s, owner, transport.MethodCommitSlice, request)
-		switch {
-		case err != nil:
-			s.config.Logger.Debug("the outcome of a slice's commit is unknown", "tenant", l.tenant, "error", err)
-			return false, s.environment.Sleep(ctx, retryDelay)
-		case reply.Failure != "":
-			return false, status.Errorf(status.Unavailable, "%s", reply.Failure)
-		case reply.Verdict == verdictValid:
-			s.metrics.commitDelays.Observe(s.environment.MonotonicNow().Sub(start).Seconds())
-			return true, nil
-		case reply.Verdict == verdictWaiting:
-			if l.waitCount++; l.waitCount >= maxWaitCount {
-				l.clearFlags(false)
-			}
-			continue
-		case reply.Verdict == verdictExpired && l.hasExpired:
-			// A table is so short of memory that its horizon would overtake each further attempt too.
-			l.clearFlags(true)
-			continue
-		case reply.Verdict == verdictExpired:
-			l.hasExpired = true
-		case reply.Verdict != verdictRejected:
-			return false, nil
-		}
-		s.metrics.rejections.Inc()
-		if kinds, err := l.claimRows(ctx); err != nil || !bytes.Equal(kinds, l.kinds) {
-			return false, err
-		}
-	}
-	return false, status.Errorf(status.Unavailable, "the owner of tenant %q has rejected a slice for %s", l.tenant, maxQueueTime)
-}
-
-func countUnchecked(kinds []Kind) int { return bytes.Count(kinds, []Kind{KindUnchecked}) }
-
-// clearFlags makes the spare objects of the slice unchecked, and with includesChecked all. That is always valid.
-func (l *Slice) clearFlags(includesChecked bool) {
-	for index := range l.objects {
-		if uploaded := &l.objects[index]; uploaded.IsSpare || uploaded.IsChecked && includesChecked {
-			uploaded.IsChecked, uploaded.IsSpare, uploaded.IsSealed = false, false, false
-			l.service.metrics.uncheckedRows.Add(float64(uploaded.Section.EntryCount))
-		}
-	}
-}
-
-// renewClaims renews the claims of this node that have reached renewalAge.
-func (s *Service) renewClaims(ctx context.Context, now time.Time) {
-	dueIDs := map[string][]uint64{}
-	s.mutex.Lock()
-	for tenant, state := range s.tenants {
-		for id, claimTime := range state.claimTimes {
-			if now.Sub(claimTime) >= renewalAge {
-				dueIDs[tenant], state.claimTimes[id] = append(dueIDs[tenant], id), now
-			}
-		}
-	}
-	s.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
-	defer cancel()
-	tenants := slices.Sorted(maps.Keys(dueIDs))
-	// A claim that is not renewed only makes other slices encode its entries.
-	_ = s.environment.RunTasks(len(tenants), len(tenants), func(index int) error {
-		ids := slices.Sorted(slices.Values(dueIDs[tenants[index]]))
-		_, err := callTables[struct{}](ctx, s, tableCall[[]uint64]{
-			tenant: tenants[index], nodes: s.config.Cluster.ListTableNodes(tenants[index]), method: transport.MethodRenewClaims,
-			getRequest: func(int) *[]uint64 { return &ids },
-		})
-		return err
-	})
+	l.objects = append(l.objects, sliceObject{uploaded, arrivals, divideRows(rows, 1)[0].batch})
 }

@@ -20,8 +20,13 @@ type tenantState struct {
 	namedRoots  []*namedRoot
 	lastListing *rootDelta
 
-	// claimTimes holds, by slice ID, when each claim of this node was made or renewed.
-	claimTimes map[uint64]time.Time
+	// layout is the latest known one. The owner counts the successive preloads of its next nodes.
+	layout       layout
+	preloadCount int
+
+	// openSlices holds the slices of this node, and reservations those that it knows as their owner, by their IDs.
+	openSlices   map[uint64]*openSlice
+	reservations map[uint64]*reservation
 	// transaction allocates the object IDs of this node's slices. It is never committed, and was begun at beginTime.
 	transaction *catalog.Transaction
 	beginTime   time.Time
@@ -38,7 +43,7 @@ func (s *Service) updateTenant(tenant string, update func(*tenantState)) {
 	defer s.mutex.Unlock()
 	state := s.tenants[tenant]
 	if state == nil {
-		state = &tenantState{claimTimes: map[uint64]time.Time{}}
+		state = &tenantState{openSlices: map[uint64]*openSlice{}, reservations: map[uint64]*reservation{}}
 		s.tenants[tenant] = state
 	}
 	state.lastUse = s.environment.MonotonicNow()

@@ -13,20 +13,27 @@ type verdict uint8
 const (
 	// verdictValid permits the commit. As the owner's reply, it means that the slice is committed.
 	verdictValid verdict = iota
-	// verdictWaiting means that an entry of a spare object has no holder yet. Another slice has probably claimed it.
+	// verdictWaiting permits the commit of the checked objects. An entry of a spare object has no holder yet, and another slice has
+	// probably claimed it. As the owner's reply, it also covers a slice that could not be validated.
 	verdictWaiting
-	// verdictRejected means that the objects are not committed, and that the flusher must claim its rows again.
-	verdictRejected
-	// verdictExpired is verdictRejected because the horizon has passed one of the rows.
+	// verdictMissingRows means that the flusher must send the rows of the objects again.
+	verdictMissingRows
+	// verdictConflict means that another checked object has an entry of the slice's checked ones.
+	verdictConflict
+	// verdictExpired means that the horizon has passed one of the rows.
 	verdictExpired
-	// verdictWriteAgain means that the objects can never be submitted again.
-	verdictWriteAgain
+	// After the remaining verdicts, the objects must never be submitted again. Only the first comes from a table.
+	verdictUnusableObject
+	verdictCommittedRecord
+	verdictUnknownOutcome
+	verdictUnreadableManifest
 )
 
 // sliceObjects is the objects of a slice that need a validation.
 type sliceObjects struct {
-	_              struct{} `cbor:",toarray"`
-	SliceID        uint64
+	_ struct{} `cbor:",toarray"`
+	// MayLoadRows replaces verdictMissingRows by a load, for which the whole group waits.
+	MayLoadRows    bool
 	Checked, Spare []object
 }
 
@@ -61,14 +68,18 @@ type validation struct {
 func (t *Table) validateSlices(name rootName, group []sliceObjects, now time.Time) ([]finding, error) {
 	v := validation{Table: t, sliceIndexes: map[*holder]int{}}
 	// holders has the checked objects of each slice, and then its spare ones.
-	holders := make([][]*holder, len(group))
+	holders, findings := make([][]*holder, len(group)), make([]finding, len(group))
 	t.mutex.Lock()
 	for index, member := range group {
-		for position, described := range slices.Concat(member.Checked, member.Spare) {
+		for _, described := range slices.Concat(member.Checked, member.Spare) {
 			holders[index] = append(holders[index], t.ensureHolder(&described, now))
-			if position < len(member.Checked) {
-				v.sliceIndexes[holders[index][position]] = index
-			}
+		}
+		if !member.MayLoadRows && slices.ContainsFunc(holders[index], func(h *holder) bool { return h.rows.Load() == nil }) {
+			holders[index], findings[index].Verdict = nil, verdictMissingRows
+			continue
+		}
+		for _, h := range holders[index][:len(member.Checked)] {
+			v.sliceIndexes[h] = index
 		}
 	}
 	t.mutex.Unlock()
@@ -81,7 +92,6 @@ func (t *Table) validateSlices(name rootName, group []sliceObjects, now time.Tim
 	if err := v.checkRows(slices.Concat(holders...)); err != nil {
 		return nil, err
 	}
-	findings := make([]finding, len(group))
 	for index := range group {
 		for _, h := range holders[index] {
 			v.validateObject(h, index, &findings[index])
@@ -113,7 +123,7 @@ func (v *validation) checkRows(holders []*holder) (err error) {
 
 func (v *validation) validateObject(h *holder, sliceIndex int, result *finding) {
 	if h.isUnreadable || v.root.listsHolder(h) {
-		result.Verdict = verdictWriteAgain
+		result.Verdict = verdictUnusableObject
 		return
 	}
 	_, isChecked := v.sliceIndexes[h]
@@ -128,7 +138,7 @@ func (v *validation) validateObject(h *holder, sliceIndex int, result *finding) 
 			result.Verdict = max(result.Verdict, verdictWaiting)
 			return
 		}
-		for index := 0; index < group.countRows() && result.Verdict < verdictRejected; index++ {
+		for index := 0; index < group.countRows() && result.Verdict < verdictConflict; index++ {
 			if isChecked {
 				v.validateCheckedRow(set, group, index, h, result)
 			} else {
@@ -138,7 +148,7 @@ func (v *validation) validateObject(h *holder, sliceIndex int, result *finding) 
 		set.mutex.Unlock()
 	}
 	if slices.Contains(result.Conflicts, sliceIndex) {
-		result.Verdict = verdictWriteAgain
+		result.Verdict = verdictUnusableObject
 	}
 }
 
@@ -151,7 +161,7 @@ func (v *validation) validateCheckedRow(set *rowSet, group rowGroup, index int, 
 			return
 		}
 		if v.root.listsHolder(other) {
-			result.Verdict = verdictRejected
+			result.Verdict = verdictConflict
 		} else if otherIndex, isMember := v.sliceIndexes[other]; isMember {
 			addIndex(&result.Conflicts, otherIndex)
 		}
@@ -186,30 +196,26 @@ func (v *validation) validateSpareRow(set *rowSet, group rowGroup, index int, re
 	}
 }
 
-// decideVerdicts combines the findings of all ranges about sliceCount slices. The valid slices can be committed together.
+// decideVerdicts combines the findings of all ranges about sliceCount slices. The valid slices can be committed together,
+// and with them the checked objects of the waiting ones.
 //
-// Of two slices with a conflict, the later one is rejected. A slice waits unless those that it depends on are valid.
+// Of two slices with a conflict, the later one is rejected. A slice waits if one that it depends on commits nothing.
 func decideVerdicts(findingsByRange [][]finding, sliceCount int) []verdict {
 	verdicts := make([]verdict, sliceCount)
 	for index := range verdicts {
 		for _, findings := range findingsByRange {
 			verdicts[index] = max(verdicts[index], findings[index].Verdict)
 			for _, other := range findings[index].Conflicts {
-				if other < index && verdicts[other] < verdictRejected {
-					verdicts[index] = max(verdicts[index], verdictRejected)
+				if other < index && verdicts[other] <= verdictWaiting {
+					verdicts[index] = max(verdicts[index], verdictConflict)
 				}
 			}
 		}
 	}
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for _, findings := range findingsByRange {
-			for index := range verdicts {
-				for _, other := range findings[index].Dependencies {
-					if inherited := min(verdicts[other], verdictWaiting); inherited > verdicts[index] {
-						verdicts[index], hasChanged = inherited, true
-					}
-				}
+	for _, findings := range findingsByRange {
+		for index := range verdicts {
+			if slices.ContainsFunc(findings[index].Dependencies, func(other int) bool { return verdicts[other] > verdictWaiting }) {
+				verdicts[index] = max(verdicts[index], verdictWaiting)
 			}
 		}
 	}

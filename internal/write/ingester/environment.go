@@ -203,6 +203,9 @@ func (p *partition) PublishSlice(records []*replica.Record, onUpload func(), don
 			return err
 		}
 		err := p.ingester.config.Storage.PublishSlice(ctx, p.members.ID, records, func() { p.withLock(onUpload) })
+		if err == nil {
+			p.ingester.metrics.countSlicedEntries(records, p.Now())
+		}
 		return p.announcePublication(ctx, err)
 	}, done)
 }

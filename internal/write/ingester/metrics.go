@@ -1,6 +1,8 @@
 package ingester
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -9,7 +11,7 @@ import (
 
 type metrics struct {
 	appendedBytes, refusedRecords, repairedRecords prometheus.Counter
-	failures                                       *prometheus.CounterVec
+	failures, slicedEntries                        *prometheus.CounterVec
 }
 
 func newMetrics(i *Ingester) metrics {
@@ -47,8 +49,24 @@ func newMetrics(i *Ingester) metrics {
 		appendedBytes:   newCounter("wal_appended_bytes_total", "Bytes that were made durable in the WAL."),
 		refusedRecords:  newCounter("refused_records_total", "Records that were refused for lack of memory or disk space."),
 		repairedRecords: newCounter("repaired_records_total", "Records that were copied from a peer."),
+		slicedEntries: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "ringlog_ingester_sliced_entries_total", Help: "Entries of this node's committed slices, by their time in its WAL.",
+		}, []string{"age"}),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "ringlog_ingester_failures_total", Help: "Failed disk, peer and bucket operations.",
 		}, []string{"operation"}),
+	}
+}
+
+// countSlicedEntries weighs each record by its entries, which a histogram cannot.
+func (m *metrics) countSlicedEntries(records []*replica.Record, now time.Time) {
+	for _, record := range records {
+		label := "over 30s"
+		for _, limit := range [...]time.Duration{30 * time.Second, 15 * time.Second, 5 * time.Second, 3 * time.Second} {
+			if record.GetAge(now) <= limit {
+				label = limit.String()
+			}
+		}
+		m.slicedEntries.WithLabelValues(label).Add(float64(record.EntryCount))
 	}
 }
