@@ -24,36 +24,63 @@ func (l ListLimit) getDistance(timeRange, other model.TimeRange) uint64 {
 	return uint64(other.Min - timeRange.Min)
 }
 
-// ListLeadingObjects returns a leading part of timeRange that is not empty, and the objects whose time range overlaps it.
+// ListLeadingLeaves returns a leading part of timeRange that is not empty, and leaves with all objects that overlap it.
 // Its cost follows limit, not the size of the manifest.
-func (m *Manifest) ListLeadingObjects(ctx context.Context, timeRange model.TimeRange, limit ListLimit) (_ []Object, listedRange model.TimeRange, _ error) {
-	var objects []Object
+func (m *Manifest) ListLeadingLeaves(ctx context.Context, timeRange model.TimeRange, limit ListLimit,
+) (leaves []Leaf, listedRange model.TimeRange, _ error) {
 	var unread []pageReference
-	for pages := []*page{&m.snapshot.Value.Tree}; len(pages) > 0; {
-		for _, parent := range pages {
-			objects, unread = parent.appendOverlapping(objects, unread, timeRange)
+	objectCount := 0
+	addPage := func(content *page, reference pageReference) {
+		if len(content.Objects) > 0 {
+			leaves = append(leaves, Leaf{reference.ID, reference.TimeRange, content.Objects})
 		}
-		count := limit.selectPages(unread, timeRange, len(objects))
-		var err error
-		if pages, err = m.getPages(ctx, unread[:count]); err != nil {
+		objectCount += content.countOverlapping(reference, timeRange)
+		_, unread = (&page{Children: content.Children}).appendOverlapping(nil, unread, timeRange)
+	}
+	tree := &m.snapshot.Value.Tree
+	for addPage(tree, pageReference{TimeRange: GetTimeRange(tree.Objects)}); ; {
+		batch := slices.Clone(unread[:limit.selectPages(unread, timeRange, objectCount)])
+		if len(batch) == 0 {
+			break
+		}
+		pages, err := m.getPages(ctx, batch)
+		if err != nil {
 			return nil, timeRange, err
 		}
-		unread = unread[count:]
-		objectCount := 0
-		for _, child := range pages {
-			objectCount += len(child.Objects)
+		unread = unread[len(batch):]
+		for index, content := range pages {
+			addPage(content, batch[index])
 		}
-		objects = slices.Grow(objects, objectCount)
 	}
-	if len(unread) == 0 {
-		return objects, timeRange, nil
-	}
-	if limit.IsBackward {
+	if len(unread) > 0 && limit.IsBackward {
 		timeRange.Min = unread[0].TimeRange.Max + 1
-	} else {
+	} else if len(unread) > 0 {
 		timeRange.Max = unread[0].TimeRange.Min - 1
 	}
-	return slices.DeleteFunc(objects, func(object Object) bool { return !object.Section.TimeRange.Overlaps(timeRange) }), timeRange, nil
+	return leaves, timeRange, nil
+}
+
+// countOverlapping returns the number of p.Objects that overlap timeRange. reference locates p.
+func (p *page) countOverlapping(reference pageReference, timeRange model.TimeRange) (count int) {
+	if timeRange.ContainsRange(reference.TimeRange) {
+		return len(p.Objects)
+	}
+	for index := range p.Objects {
+		if p.Objects[index].Section.TimeRange.Overlaps(timeRange) {
+			count++
+		}
+	}
+	return count
+}
+
+// ListLeadingObjects is ListLeadingLeaves, but returns copies of the objects whose time range overlaps listedRange.
+func (m *Manifest) ListLeadingObjects(ctx context.Context, timeRange model.TimeRange, limit ListLimit,
+) (objects []Object, listedRange model.TimeRange, _ error) {
+	leaves, listedRange, err := m.ListLeadingLeaves(ctx, timeRange, limit)
+	for _, leaf := range leaves {
+		objects, _ = (&page{Objects: leaf.Objects}).appendOverlapping(objects, nil, listedRange)
+	}
+	return objects, listedRange, err
 }
 
 // VisitObjects calls visit for each object whose time range overlaps timeRange, until it returns false. It holds at most

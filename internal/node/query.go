@@ -55,12 +55,13 @@ func (s *services) newRecentService() *recent.Service {
 func (n *node) newQuerier(s *services, lister *quorum.Client) *query.Services {
 	config := query.Config{
 		Config: plan.Config{
-			Self: s.server.GetPeer(), Client: s.client, Peers: s.peers, Rings: s.rings, Lister: lister, Catalog: s.catalog, Clock: s.clock,
+			Versions: s.versions,
+			Self:     s.server.GetPeer(), Client: s.client, Peers: s.peers, Rings: s.rings, Lister: lister, Catalog: s.catalog, Clock: s.clock,
 			GetDeletions: s.getDeletions,
 			GetRetention: s.getRetention, Settings: s.propagation, Scheduler: s.scheduler, Memory: s.memory, Timeout: n.config.QueryTimeout,
 			CountScannedBytes: s.usage.CountScannedBytes, Logger: s.logger, Registerer: n.registry,
 		},
-		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries, Versions: s.versions,
+		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries,
 	}
 	config.PartitionLister = lister
 	config.UsesPartitionTasks = func(partitionCount int) bool {

@@ -115,9 +115,10 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*query.Config
 				Catalog:       catalog.New(catalog.Config{Bucket: bucket.NewSharded(c.store)}), Logger: logger,
 				Scheduler: sched.New(2), Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
 				GetRetention: func(string) time.Duration { return 0 }, GetDeletions: c.getDeletions,
+				Versions:        version.NewGate(version.Supported),
 				PartitionLister: c, UsesPartitionTasks: func(int) bool { return c.usesPartitionTasks.Load() },
 			},
-			Server: server, Records: c, Bucket: bucket.NewSharded(c.store), Versions: version.NewGate(version.Supported),
+			Server: server, Records: c, Bucket: bucket.NewSharded(c.store),
 		}
 		config.Versions.RaiseVersion(version.Supported.Max)
 		for _, modify := range configure {

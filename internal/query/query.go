@@ -32,7 +32,6 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/table"
 	"ringlog/internal/transport"
-	"ringlog/internal/version"
 )
 
 // Config is the union of the configurations of the coordinator, the worker and the kinds of queries.
@@ -49,8 +48,6 @@ type Config struct {
 	MaxSeries int
 	// MinReadHedgeDelay is that of worker.Config.
 	MinReadHedgeDelay time.Duration
-	// Versions decides which messages a query may use. The default allows those of version.FirstCluster.
-	Versions *version.Gate
 	// GetUnrecordedTimeCorrection is that of membership.Service. It may be nil.
 	GetUnrecordedTimeCorrection func() *ring.TimeCorrection
 }
@@ -73,7 +70,6 @@ type Services struct {
 
 // New returns the services, and makes config.Server run the tasks of all nodes' queries.
 func New(config Config) *Services {
-	config.Versions = cmp.Or(config.Versions, version.NewGate(version.Supported))
 	taskRunner := worker.New(worker.Config{
 		Server: config.Server, Records: config.Records, Bucket: config.Bucket, DiskCache: config.DiskCache,
 		Scheduler: config.Scheduler, Memory: config.Memory, Registerer: config.Registerer, MinReadHedgeDelay: config.MinReadHedgeDelay,

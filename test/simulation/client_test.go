@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -119,11 +118,12 @@ func (s *scan) readSources(sources *snapshot.Snapshot) error {
 	if slices.ContainsFunc(sources.Records, func(record *quorum.ListedRecord) bool { return !s.readRecords[record.GetKey()] }) {
 		return &snapshot.StaleError{Message: "no holder has returned a record"}
 	}
-	for _, key := range slices.Sorted(maps.Keys(sources.Sections)) {
+	for _, section := range sources.Sections {
+		key := section.Key
 		if s.readSections[key] {
 			continue
 		}
-		source, err := s.openSection(key, sources.Sections[key].Summary)
+		source, err := s.openSection(key, section.Summary)
 		if errors.Is(err, bucket.ErrNotFound) {
 			return &snapshot.StaleError{ObjectKey: key, Message: err.Error()}
 		} else if err != nil {

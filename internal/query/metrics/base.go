@@ -11,21 +11,6 @@ import (
 
 var errBaseReplaced = errors.New("an object of the base has left the manifest")
 
-// listSources is plan.ListSources, but appends the checked objects in no order. Sorting those of a large tenant would
-// take a third of the time before its first task starts.
-func listSources(listed *snapshot.Snapshot) []plan.Source {
-	others := snapshot.Snapshot{Records: listed.Records, Sections: map[string]*snapshot.Section{}}
-	checked := make([]plan.Source, 0, len(listed.Sections))
-	for key, section := range listed.Sections {
-		if section.Object != nil && section.Object.IsChecked {
-			checked = append(checked, plan.Source{Section: section})
-		} else {
-			others.Sections[key] = section
-		}
-	}
-	return append(plan.ListSources(&others), checked...)
-}
-
 // listOverlay returns the sources of a later snapshot that are not in the base. All cells share the result.
 func (l *leafQuery) listOverlay(listed *snapshot.Snapshot) ([]plan.Source, error) {
 	l.replanMutex.Lock()
@@ -35,12 +20,12 @@ func (l *leafQuery) listOverlay(listed *snapshot.Snapshot) ([]plan.Source, error
 	}
 	isBase := make(map[string]bool, len(l.base))
 	for _, source := range l.base {
-		if listed.Sections[source.Section.Key] == nil {
+		if listed.FindSection(source.Section.Key) == nil {
 			return nil, errBaseReplaced
 		}
 		isBase[source.Section.Key] = true
 	}
-	l.replanned = overlay{listed: listed, sources: slices.DeleteFunc(listSources(listed), func(source plan.Source) bool {
+	l.replanned = overlay{listed: listed, sources: slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool {
 		return source.Section != nil && isBase[source.Section.Key]
 	})}
 	return l.replanned.sources, nil
@@ -66,7 +51,7 @@ func (l *leafQuery) extendBase(ctx context.Context, remaining overlay) (overlay,
 	// The tables know only the objects that the new root has checked, and only those share no entry with added.
 	addedRange := plan.GetTimeRange(added)
 	for _, source := range l.base {
-		if source.IsChecked() != listed.Sections[source.Section.Key].Object.IsChecked ||
+		if source.IsChecked() != listed.FindSection(source.Section.Key).Object.IsChecked ||
 			!source.IsChecked() && source.GetTimeRange().Overlaps(addedRange) {
 			return overlay{}, errBaseReplaced
 		}

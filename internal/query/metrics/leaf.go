@@ -108,7 +108,7 @@ func (s *Service) newLeafQuery(query *plan.Query, tracker *snapshot.Tracker) *le
 // aggregateScope chooses the base, and fills l.total and l.duplicates.
 func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell) error {
 	whole := overlay{cell: scope, listed: l.tracker.GetSnapshot()}
-	if whole.sources = listSources(whole.listed); !l.dependsOnOrder {
+	if whole.sources = plan.ListSources(whole.listed); !l.dependsOnOrder {
 		l.base, whole.sources = deduplicate.SelectBase(whole.sources)
 	}
 	base := l.base

@@ -7,6 +7,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,6 +30,8 @@ var flusherWorkersFeature = version.Feature{Name: "flushers among the workers", 
 type Workers struct {
 	Nodes  []ring.Node
 	hashes []uint64
+	// digest identifies Nodes and their order. Its low bits are 0.
+	digest uint64
 }
 
 // GetWorkers returns the tenant's workers. There are none if current is nil or has no active querier.
@@ -43,6 +46,7 @@ func GetWorkers(current *ring.Ring, tenant string) Workers {
 	}
 	for _, node := range workers.Nodes {
 		workers.hashes = append(workers.hashes, xxh3.HashString(string(node.ID)))
+		workers.digest = xxh3.HashStringSeed(string(node.ID), workers.digest) &^ workerIndexMask
 	}
 	return workers
 }
@@ -96,6 +100,20 @@ func (w Workers) FindFirst(key uint64, isEligible func(index int) bool) int {
 		}
 	}
 	return first
+}
+
+// workerIndexMask selects the bits of a memo that hold an index in Workers.Nodes. The others hold Workers.digest.
+const workerIndexMask = 1<<20 - 1
+
+// FindPreferred is FindFirst among all workers for the result of getKey. It keeps its result in memo, which is initially
+// 0 and serves one key, until the workers change.
+func (w Workers) FindPreferred(getKey func() uint64, memo *atomic.Uint64) int {
+	if known := memo.Load() ^ w.digest; known < uint64(len(w.Nodes)) {
+		return int(known)
+	}
+	index := w.FindFirst(getKey(), func(int) bool { return true })
+	memo.Store(w.digest | uint64(index)&workerIndexMask)
+	return index
 }
 
 // getScore applies the finalizer of SplitMix64. A search computes a score for each pair of an object and a worker.

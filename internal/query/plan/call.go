@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/query/wire"
@@ -162,6 +161,10 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 		return nil, nil
 	}
 	sources, sentIndexes := encodeSources(s.job.Sources, planned.indexes)
+	finished.indexes, finished.sectionCount = sentIndexes, len(sources.Sections)
+	if s.router.config.Versions.IsActive(wire.SectionListFeature) {
+		sources.Sections, sources.SectionList = nil, wire.EncodeSections(sources.Sections)
+	}
 	header := s.query.getHeader(s.estimateCost(planned.indexes))
 	s.query.addDeletions(&header, s.job.Sources, sentIndexes, s.job.InlineRange)
 	request, err := wire.Encode(wire.Request[*Parameters]{Header: header, Sources: sources, Parameters: finished.parameters})
@@ -173,7 +176,6 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 	response, err := client.CallIfHealthy(ctx, target, s.job.Procedure.GetMethod(), request)
 	s.query.addStatistics(wire.Statistics{TaskCount: 1, MessageBytes: int64(len(request) + len(response))})
 	if err == nil {
-		finished.indexes, finished.sectionCount = sentIndexes, len(sources.Sections)
 		err = s.receiveResponse(finished, response)
 	}
 	if err != nil {
@@ -227,11 +229,6 @@ func encodeSources(sources []Source, indexes []int) (encoded wire.Sources, sentI
 		} else {
 			encoded.Sections = append(encoded.Sections, sources[index].Section)
 			sentIndexes = append(sentIndexes, index)
-		}
-	}
-	for position, section := range encoded.Sections {
-		if section.IDSketch.Length > 0 {
-			encoded.IDSketches = append(append(encoded.IDSketches, make([]block.Extent, position-len(encoded.IDSketches))...), section.IDSketch)
 		}
 	}
 	for partition, grouped := range byPartition {

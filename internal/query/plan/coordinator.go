@@ -27,6 +27,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 )
 
 // DefaultTimeout is the default of Config.Timeout.
@@ -58,6 +59,8 @@ type Config struct {
 	MinRollupObjects int64
 	// MaxListedObjects, unless it is 0, lowers the number of objects from which a scope is divided. No result depends on it either.
 	MaxListedObjects int64
+	// Versions decides which messages a query may use. The default allows those of version.FirstCluster.
+	Versions *version.Gate
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.
@@ -92,6 +95,7 @@ type Coordinator struct {
 // NewCoordinator returns a coordinator. It starts no goroutine.
 func NewCoordinator(config Config) *Coordinator {
 	config.Clock = cmp.Or(config.Clock, clock.System)
+	config.Versions = cmp.Or(config.Versions, version.NewGate(version.Supported))
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, defaultMinHedgeDelay)
 	factory := promauto.With(config.Registerer)
@@ -101,7 +105,7 @@ func NewCoordinator(config Config) *Coordinator {
 	return &Coordinator{
 		config: config,
 		snapshots: snapshot.NewReader(snapshot.Config{
-			Catalog: config.Catalog, Logger: cmp.Or(config.Logger, slog.Default()),
+			Catalog: config.Catalog, Memory: config.Memory, Logger: cmp.Or(config.Logger, slog.Default()),
 			CountReplan: factory.NewCounter(describe("replans_total", "Snapshots taken because a source had disappeared.")).Inc,
 		}),
 		queries:      factory.NewCounterVec(describe("queries_total", "Queries that this node coordinated, by kind and HTTP status."), []string{"kind", "status"}),

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 
@@ -28,14 +27,14 @@ type SourceKey struct {
 	record    quorum.RecordKey
 }
 
-// ListSources returns the records of listed, and then its sections in the order of their keys.
+// ListSources returns the records of listed, and then its sections.
 func ListSources(listed *snapshot.Snapshot) []Source {
 	sources := make([]Source, 0, len(listed.Records)+len(listed.Sections))
 	for _, record := range listed.Records {
 		sources = append(sources, Source{Record: record})
 	}
-	for _, key := range slices.Sorted(maps.Keys(listed.Sections)) {
-		sources = append(sources, Source{Section: listed.Sections[key]})
+	for _, section := range listed.Sections {
+		sources = append(sources, Source{Section: section})
 	}
 	return sources
 }
@@ -192,6 +191,11 @@ type holderSet struct {
 
 func (r *router) chooseSectionNode(section *snapshot.Section) model.NodeID {
 	if section.Object != nil {
+		workers := r.workers()
+		index := workers.FindPreferred(section.Object.GetPlacementKey, &section.FirstWorker)
+		if index >= 0 && r.isWorkerEligible(index) {
+			return workers.Nodes[index].ID
+		}
 		return r.chooseNode(nil, new(section.Object.GetPlacementKey()))
 	}
 	replicas := r.getReplicas(section.Partition)
@@ -199,6 +203,12 @@ func (r *router) chooseSectionNode(section *snapshot.Section) model.NodeID {
 		replicas = slices.Insert(replicas, 0, section.Flusher)
 	}
 	return r.chooseNode(replicas, new(xxh3.HashString(section.Key)))
+}
+
+// isWorkerEligible reports whether a worker gets the objects that prefer it. It requires r.mutex.
+func (r *router) isWorkerEligible(index int) bool {
+	id := r.workers().Nodes[index].ID
+	return r.getPenalty(id) == 0 && r.getLoadLevel(id) < levelAvoided
 }
 
 // chooseRecordNode prefers the least loaded holder, and then the one with the least level-0 data to scan. If that is little, it

@@ -3,7 +3,6 @@ package snapshot
 import (
 	"context"
 
-	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/status"
 )
@@ -29,7 +28,7 @@ func (r *Request) newManifestError(cause error) error {
 }
 
 // listManifest adds the objects of manifest that r selects to sources. Its error wraps bucket.ErrNotFound if a page is deleted.
-func (r *Request) listManifest(ctx context.Context, manifest *catalog.Manifest, sources *Snapshot) (err error) {
+func (r *Request) listManifest(ctx context.Context, reader *Reader, manifest *catalog.Manifest, sources *Snapshot) (err error) {
 	isListed := false
 	if r.ListObjects != nil {
 		isListed, err = r.ListObjects(ctx, manifest, r.newObjectAdder(sources))
@@ -43,7 +42,7 @@ func (r *Request) listManifest(ctx context.Context, manifest *catalog.Manifest, 
 		}
 	}
 	if err == nil && !isListed {
-		err = r.addObjects(ctx, manifest, sources)
+		err = reader.addObjects(ctx, r, manifest, sources)
 	}
 	if err != nil {
 		return r.newManifestError(err)
@@ -75,29 +74,27 @@ func (r *Request) countObjects(ctx context.Context, manifest *catalog.Manifest) 
 func (r *Request) newObjectAdder(sources *Snapshot) func(*catalog.Object) bool {
 	return func(listed *catalog.Object) bool {
 		if r.selectsObject(listed) {
-			object := new(*listed)
-			object.Rollup, object.RollupDetails = nil, nil
-			key := object.Key()
-			sketchOffset, sketchLength := object.LocateIDSketch()
-			sources.Sections[key] = &Section{
-				Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
-				IsJoined: object.IsJoined, IDSketch: block.Extent{Offset: sketchOffset, Length: sketchLength},
-			}
+			sources.Sections = append(sources.Sections, newSection(listed))
 		}
 		return true
 	}
 }
 
-// addObjects adds the objects that r selects to sources, and shortens its time range to the part that they cover.
-func (r *Request) addObjects(ctx context.Context, manifest *catalog.Manifest, sources *Snapshot) error {
-	addObject := r.newObjectAdder(sources)
-	if r.Limit.ObjectCount == 0 {
-		return manifest.VisitUnresolvedObjects(ctx, r.TimeRange, r.Resolve, addObject)
+// addObjects adds the objects that request selects to sources, and shortens its time range to the part that they cover.
+func (r *Reader) addObjects(ctx context.Context, request *Request, manifest *catalog.Manifest, sources *Snapshot) error {
+	switch sources.TimeRange = request.TimeRange; {
+	case request.Limit.ObjectCount > 0:
+		leaves, listedRange, err := manifest.ListLeadingLeaves(ctx, request.TimeRange, request.Limit)
+		sources.TimeRange = listedRange
+		for _, leaf := range leaves {
+			r.addLeaf(request, leaf, sources)
+		}
+		return err
+	case request.Resolve != nil:
+		return manifest.VisitUnresolvedObjects(ctx, request.TimeRange, request.Resolve, request.newObjectAdder(sources))
 	}
-	objects, listedRange, err := manifest.ListLeadingObjects(ctx, r.TimeRange, r.Limit)
-	for index := range objects {
-		addObject(&objects[index])
-	}
-	sources.TimeRange = listedRange
-	return err
+	return manifest.VisitLeaves(ctx, request.TimeRange, func(leaf catalog.Leaf) bool {
+		r.addLeaf(request, leaf, sources)
+		return true
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 )
@@ -34,10 +35,12 @@ type Catalog interface {
 	Environment() catalog.Environment
 }
 
-// Config configures a Reader. All fields are required.
+// Config configures a Reader. All fields but Memory are required.
 type Config struct {
 	Catalog Catalog
 	Logger  *slog.Logger
+	// Memory holds the sections that queries share.
+	Memory *memory.Manager
 	// CountReplan is called for each snapshot that replaces another one.
 	CountReplan func()
 }
@@ -72,6 +75,7 @@ type Reader struct {
 	// ledgers holds the ledgers that were read after a level-0 object was found deleted.
 	ledgers         *otter.Cache[model.PartitionID, cachedLedger]
 	packLedgerCount atomic.Uint64
+	leaves          *memory.Cache[leafKey, leafSections]
 }
 
 type cachedLedger struct {
@@ -85,7 +89,7 @@ type cachedLedger struct {
 func NewReader(config Config) *Reader {
 	return &Reader{config: config, ledgers: otter.Must(&otter.Options[model.PartitionID, cachedLedger]{
 		MaximumSize: maxCachedLedgers, Executor: func(task func()) { task() },
-	})}
+	}), leaves: memory.NewCache[leafKey, leafSections](config.Memory)}
 }
 
 // readLedgers caches the ledgers of the level-0 sections of used.
@@ -116,7 +120,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	}
 	sources := &Snapshot{
 		TimeRange: request.TimeRange, Ring: listing.Ring, Records: make([]*quorum.ListedRecord, len(listing.Records)),
-		Sections: map[string]*Section{}, level0Partitions: map[string]model.PartitionID{},
+		level0Partitions: map[string]model.PartitionID{},
 	}
 	for index := range listing.Records {
 		sources.Records[index] = &listing.Records[index]
@@ -153,7 +157,9 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	for _, object := range level0Objects {
 		if !sources.isPublished(object.Partition, object.ID) {
 			key := catalog.Level0Key(object.Partition, object.ID)
-			sources.Sections[key] = &Section{Key: key, Summary: object.Section, Partition: object.Partition, ID: object.ID, Flusher: object.Flusher}
+			sources.Sections = append(sources.Sections, &Section{
+				Key: key, Summary: object.Section, Partition: object.Partition, ID: object.ID, Flusher: object.Flusher,
+			})
 			sources.level0Partitions[key] = object.Partition
 		}
 	}
@@ -172,11 +178,11 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 			manifest, err = r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
 		}
 		// A failed attempt may have added objects of another manifest.
-		clear(sources.Sections)
+		sources.Sections = nil
 		if err != nil {
 			err = request.newManifestError(err)
 		} else if !request.omitsTenantObjects {
-			err = request.listManifest(ctx, manifest, sources)
+			err = request.listManifest(ctx, r, manifest, sources)
 		}
 		if !errors.Is(err, bucket.ErrNotFound) || attempt == maxAttempts {
 			return manifest, err

@@ -12,6 +12,8 @@ package snapshot
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
@@ -20,7 +22,8 @@ import (
 	"ringlog/internal/ring"
 )
 
-// Section is a tenant's data in one object. Only Key, Summary, IsJoined and IDSketch are sent to workers.
+// Section is a tenant's data in one object. Only Key, Summary, IsJoined and IDSketch are sent to workers. Queries
+// share sections, so they change no field but FirstWorker.
 type Section struct {
 	_       struct{} `cbor:",toarray"`
 	Key     string
@@ -38,6 +41,8 @@ type Section struct {
 	Partition model.PartitionID `cbor:"-"`
 	ID        model.ID          `cbor:"-"`
 	Flusher   model.NodeID      `cbor:"-"`
+	// FirstWorker is the memo of placement.Workers.FindPreferred for Object.
+	FirstWorker atomic.Uint64 `cbor:"-"`
 }
 
 // Snapshot is an immutable set of sources that covers every entry of a Request that was acknowledged before the query
@@ -47,8 +52,10 @@ type Snapshot struct {
 	TimeRange model.TimeRange
 	Ring      *ring.Ring
 	Records   []*quorum.ListedRecord
-	// Sections is keyed by object key.
-	Sections map[string]*Section
+	// Sections has distinct keys. sectionsByKey is built at its first use, which most queries never make.
+	Sections      []*Section
+	sectionsByKey map[string]*Section
+	indexOnce     sync.Once
 	// level0Partitions holds the partitions of the level-0 sections, by object key.
 	level0Partitions map[string]model.PartitionID
 	// manifest is nil if no published entry can lie in TimeRange.
@@ -57,6 +64,17 @@ type Snapshot struct {
 
 // GetManifest returns the manifest from which the objects of s come, or nil if it needs none.
 func (s *Snapshot) GetManifest() *catalog.Manifest { return s.manifest }
+
+// FindSection returns the section of the object with key, or nil.
+func (s *Snapshot) FindSection(key string) *Section {
+	s.indexOnce.Do(func() {
+		s.sectionsByKey = make(map[string]*Section, len(s.Sections))
+		for _, section := range s.Sections {
+			s.sectionsByKey[section.Key] = section
+		}
+	})
+	return s.sectionsByKey[key]
+}
 
 // isPublished reports whether the manifest of s has the entries of a record or a level-0 object.
 func (s *Snapshot) isPublished(partition model.PartitionID, id model.ID) bool {
@@ -71,11 +89,11 @@ func (s *Snapshot) isPublished(partition model.PartitionID, id model.ID) bool {
 // partitions for a tenant object or an older manifest. hasMovedSource reports whether a record or a section of previous is gone.
 func (s *Snapshot) dropNewRecords(previous *Snapshot) (hasMovedSource bool) {
 	hasLostSection := map[model.PartitionID]bool{}
-	for key, section := range previous.Sections {
-		if s.Sections[key] != nil {
+	for _, section := range previous.Sections {
+		if s.FindSection(section.Key) != nil {
 			continue
 		}
-		partition, isLevel0 := previous.level0Partitions[key]
+		partition, isLevel0 := previous.level0Partitions[section.Key]
 		if !isLevel0 {
 			return true
 		}

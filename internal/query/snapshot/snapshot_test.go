@@ -61,12 +61,12 @@ func TestNewRecordsAreKeptOnlyWhereASectionIsGone(t *testing.T) {
 		"tenant object":   {"object", []model.PartitionID{1, 2}},
 	} {
 		previous := &Snapshot{
-			Sections: map[string]*Section{"level0": {}, "object": {}}, level0Partitions: map[string]model.PartitionID{"level0": 1},
+			Sections: []*Section{{Key: "level0"}, {Key: "object"}}, level0Partitions: map[string]model.PartitionID{"level0": 1},
 		}
 		next := &Snapshot{
-			Sections: map[string]*Section{"level0": {}, "object": {}}, Records: []*quorum.ListedRecord{{Partition: 1}, {Partition: 2}},
+			Sections: []*Section{{Key: "level0"}, {Key: "object"}}, Records: []*quorum.ListedRecord{{Partition: 1}, {Partition: 2}},
 		}
-		delete(next.Sections, testCase.goneKey)
+		next.Sections = slices.DeleteFunc(next.Sections, func(section *Section) bool { return section.Key == testCase.goneKey })
 		next.dropNewRecords(previous)
 		var partitions []model.PartitionID
 		for _, record := range next.Records {

@@ -83,7 +83,7 @@ func (t *Tracker) HandleFailure(ctx context.Context, used *Snapshot, cause error
 		return cause
 	}
 	if t.view != nil {
-		return t.view.replaceSources(ctx, stale, used.Sections[stale.ObjectKey])
+		return t.view.replaceSources(ctx, stale, used.FindSection(stale.ObjectKey))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -112,7 +112,7 @@ func (t *Tracker) HandleFailure(ctx context.Context, used *Snapshot, cause error
 	if err != nil {
 		return err
 	}
-	if next.Sections[stale.ObjectKey] != nil {
+	if stale.ObjectKey != "" && next.FindSection(stale.ObjectKey) != nil {
 		return t.reportMissingObject(stale.ObjectKey)
 	}
 	if hasMovedSource := next.dropNewRecords(used); !hasMovedSource {

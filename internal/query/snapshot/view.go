@@ -61,13 +61,13 @@ func (v *View) Run(work func() error) error {
 // TrackSources is Reader.TrackSources for the work of Run, within the view's time range. It ignores request.List.
 func (v *View) TrackSources(ctx context.Context, request Request) (*Tracker, error) {
 	whole := v.current
-	sources := &Snapshot{TimeRange: request.TimeRange, Ring: whole.Ring, Sections: map[string]*Section{}, manifest: whole.manifest}
+	sources := &Snapshot{TimeRange: request.TimeRange, Ring: whole.Ring, manifest: whole.manifest}
 	tracker := &Tracker{reader: v.tracker.reader, request: request, view: v, latest: sources}
 	if request.TimeRange.IsEmpty() {
 		return tracker, nil
 	}
 	if whole.manifest != nil {
-		err := request.listManifest(ctx, whole.manifest, sources)
+		err := request.listManifest(ctx, v.tracker.reader, whole.manifest, sources)
 		if errors.Is(err, bucket.ErrNotFound) {
 			err = v.replaceSources(ctx, &StaleError{ObjectKey: catalog.ManifestKey(request.Tenant), Message: err.Error()}, nil)
 		}
@@ -110,9 +110,9 @@ func (v *View) replaceSources(ctx context.Context, stale *StaleError, missing *S
 
 // addSectionsTo adds the sections of s that overlap timeRange to target.
 func (s *Snapshot) addSectionsTo(target *Snapshot, timeRange model.TimeRange) {
-	for key, section := range s.Sections {
+	for _, section := range s.Sections {
 		if section.Summary.TimeRange.Overlaps(timeRange) {
-			target.Sections[key] = section
+			target.Sections = append(target.Sections, section)
 		}
 	}
 }

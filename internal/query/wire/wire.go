@@ -10,7 +10,6 @@ import (
 
 	"github.com/minio/minlz"
 
-	"ringlog/internal/block"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
@@ -41,11 +40,12 @@ type Header struct {
 
 // Sources is the input of a task.
 type Sources struct {
+	// Sections serves only a cluster without SectionListFeature.
 	Sections []*snapshot.Section `cbor:"1,keyasint,omitempty"`
 	// Records are expected on the node that runs the task.
 	Records []PartitionRecords `cbor:"2,keyasint,omitempty"`
-	// IDSketches holds Section.IDSketch of the first sections. The others have none.
-	IDSketches []block.Extent `cbor:"3,keyasint,omitempty" since:"3"`
+	// SectionList is a result of EncodeSections, and replaces Sections.
+	SectionList []byte `cbor:"3,keyasint,omitempty" since:"3"`
 }
 
 // PartitionRecords is records of one partition.

@@ -66,7 +66,10 @@ type Task struct {
 }
 
 func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err error) {
-	t := &Task{Sections: sources.Sections, worker: w, header: header, resultBytes: initialResultBytes, cachedObjects: map[string]bool{}}
+	t := &Task{worker: w, header: header, resultBytes: initialResultBytes, cachedObjects: map[string]bool{}}
+	if t.Sections, err = sources.DecodeSections(header.Tenant); err != nil {
+		return nil, err
+	}
 	for _, records := range sources.Records {
 		if t.Records, err = quorum.AppendListedRecords(t.Records, records.Partition, records.List); err != nil {
 			return nil, err
@@ -78,10 +81,7 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 		storedBytes = max(storedBytes, t.Records[index].Size)
 		t.blockBytes = max(t.blockBytes, min(t.Records[index].RawBytes, 2*block.DefaultBlockBytes))
 	}
-	for position, section := range t.Sections {
-		if section.Summary.Tenant = header.Tenant; position < len(sources.IDSketches) {
-			section.IDSketch = sources.IDSketches[position]
-		}
+	for _, section := range t.Sections {
 		storedBytes = max(storedBytes, min(storedBytes+section.Summary.Length, maxScanBufferBytes))
 		t.inputBytes += indexExpansion * section.Summary.IndexLength
 	}
