@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/ring"
-	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/transport"
 	"ringlog/internal/version"
@@ -98,8 +97,10 @@ func (s *services) runLoadMonitor(ctx context.Context) error {
 func (s *services) updateBackpressure(ctx context.Context) error {
 	for s.ingester != nil && wait.Sleep(ctx, admission.UpdateInterval) {
 		saturation, searchShare := s.loadMonitor.GetSaturation()
-		load := admission.Load{Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation()}
-		s.distributor.Backpressure.Update(load, s.ingester.SampleLargeBacklogs(), sched.GetCoreCount())
+		s.distributor.UpdateBackpressure(admission.Load{
+			Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation(),
+			DiskUsage: s.ingester.GetDiskUsage(),
+		}, s.ingester.SampleLargeBacklogs())
 	}
 	return nil
 }

@@ -19,8 +19,8 @@ func TestOnlyLargeTenantsHaveABacklog(t *testing.T) {
 	for _, expected := range []map[string]int64{{"large": 1000}, {}} {
 		p.runFor(4 * time.Second)
 		actual := map[string]int64{}
-		if isValid := p.nodes[0].AddLargeBacklogs(actual); !isValid || !maps.Equal(actual, expected) {
-			t.Errorf("expected the backlogs %v, actual %v with isValid %t", expected, actual, isValid)
+		if p.nodes[0].AddLargeBacklogs(actual); !maps.Equal(actual, expected) {
+			t.Errorf("expected the backlogs %v, actual %v", expected, actual)
 		}
 		p.runFor(largeFlushAge)
 	}

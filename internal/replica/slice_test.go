@@ -125,7 +125,6 @@ func TestReplicasProbeWithOneSmallSliceDuringAnOutage(t *testing.T) {
 		p.runFor(time.Second)
 	}
 	p.requireOfferCounts(0, 0)
-	requireEqualSlices(t, "the validity of the backlog", []bool{p.nodes[0].AddLargeBacklogs(map[string]int64{})}, false)
 	if limit := model.ReplicaCount * int(outageDuration/maxJobBackoff+3); len(p.slices) > limit {
 		t.Errorf("the replicas have started %d slices, expected at most %d", len(p.slices), limit)
 	}

@@ -2,13 +2,11 @@ package sched
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"sync"
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/admission"
 )
@@ -18,24 +16,25 @@ const (
 	modelBaseline     = 8 << 20
 	modelPushInterval = 100 * time.Millisecond
 	modelPushBytes    = modelBaseline / 10
-	modelRoundBytes   = 128 << 20
+	modelSliceBytes   = 32 << 20
 	// Searching a byte costs searchCostDivisor times less than publishing it.
 	searchCostDivisor = 20
 )
 
-// overloadModel runs the pushes, rounds and searches of two tenants through the real scheduler, limiters and backpressure.
+// overloadModel runs the pushes, slices and searches of two tenants through the real scheduler, limiters and backpressure.
 type overloadModel struct {
 	scheduler    *Scheduler
 	backpressure admission.Backpressure
 	tasks        sync.WaitGroup
 
 	mutex sync.Mutex
-	// costFactor multiplies the costs of pushes and rounds.
+	// costFactor multiplies the costs of pushes and slices.
 	costFactor float64
-	// No round starts before stallEndTime.
+	// No slice starts before stallEndTime.
 	stallEndTime            time.Time
 	burstMultiple           int
 	backlogs, receivedBytes map[string]int64
+	multiples               map[string]float64
 	refusalCounts           map[string]int
 	maxBacklog              int64
 	maxProbeTime            time.Duration
@@ -74,6 +73,7 @@ func (m *overloadModel) startTenant(ctx context.Context, tenant string, getMulti
 	var limiter admission.Limiter
 	m.repeatTask(ctx, modelPushInterval, func() func() {
 		limiter.Advance(time.Now(), modelBaseline)
+		defer func() { m.multiples[tenant] = limiter.GetBaselineMultiple() }()
 		for range getMultiple() {
 			burst, class := limiter.GetBurst(), Push
 			limiter.Offer(modelPushBytes)
@@ -94,13 +94,13 @@ func (m *overloadModel) startTenant(ctx context.Context, tenant string, getMulti
 		}
 		return nil
 	})
-	var roundTime time.Time
-	m.repeatTask(ctx, modelPushInterval, func() func() {
-		size := m.backlogs[tenant]
-		if size < modelRoundBytes && time.Since(roundTime) < 10*time.Second || time.Now().Before(m.stallEndTime) {
+	var sliceTime time.Time
+	m.repeatTask(ctx, 10*time.Millisecond, func() func() {
+		size := min(m.backlogs[tenant], modelSliceBytes)
+		if size < modelSliceBytes && time.Since(sliceTime) < 10*time.Second || time.Now().Before(m.stallEndTime) {
 			return nil
 		}
-		roundTime = time.Now()
+		sliceTime = time.Now()
 		cost := m.getCost(size, 0.08)
 		return func() {
 			m.computeFor(ctx, Round, tenant, cost)
@@ -133,7 +133,9 @@ func (m *overloadModel) startMonitor(ctx context.Context) {
 		load.Saturation += weight * (busyShare - load.Saturation)
 		load.WriteShare += weight * (busyShare - searchShare - load.WriteShare)
 		load.PeerSaturation = load.Saturation
-		m.backpressure.Update(load, map[string]admission.Backlog{"burst": {UnpublishedBytes: m.backlogs["burst"], ReceivedBytes: m.receivedBytes["burst"]}}, 1)
+		m.backpressure.Update(load, map[string]admission.Backlog{"burst": {
+			UnpublishedBytes: m.backlogs["burst"], ReceivedBytes: m.receivedBytes["burst"], BaselineMultiple: m.multiples["burst"],
+		}}, 1)
 		clear(m.receivedBytes)
 		return nil
 	})
@@ -156,7 +158,7 @@ func (m *overloadModel) runPeriod(burstMultiple int, duration time.Duration) per
 	return periodResult{m.refusalCounts["burst"], m.refusalCounts["quiet"], m.maxBacklog, m.maxProbeTime}
 }
 
-// reduceCapacity stalls the rounds for stallTime, and multiplies all costs by costMultiple.
+// reduceCapacity stalls the slices for stallTime, and multiplies all costs by costMultiple.
 func (m *overloadModel) reduceCapacity(stallTime time.Duration, costMultiple float64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -168,6 +170,7 @@ func (m *overloadModel) reduceCapacity(stallTime time.Duration, costMultiple flo
 func runOverloadModel(t *testing.T, costFactor float64, scanCount int, test func(*testing.T, *overloadModel)) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
 		m := &overloadModel{scheduler: scheduler, costFactor: costFactor, backlogs: map[string]int64{}, receivedBytes: map[string]int64{}}
+		m.multiples = map[string]float64{}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer m.tasks.Wait()
 		defer cancel()
@@ -200,28 +203,26 @@ func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
 					t.Errorf("at %.1f times the capacity, a baseline was refused or a probe took over %s: %+v", loadFactor, maxProbeTime, result)
 				}
 			}
-			if last.burstRefusals == 0 || drain.maxBacklog > first.maxBacklog*11/10 || last.maxBacklog > first.maxBacklog/2 {
+			// The backlog peaks at 12 s of the burst, and settles at 12 s of work.
+			capacity := (admission.BurstFactor+1)/loadFactor - 1
+			if last.burstRefusals == 0 || max(first.maxBacklog, drain.maxBacklog) > 12*admission.BurstFactor*modelBaseline ||
+				last.maxBacklog > int64(12*capacity*modelBaseline) {
 				t.Errorf("at %.1f times the capacity, the backlog does not shrink: %+v, %+v, %+v", loadFactor, first, drain, last)
 			}
 			checkAcceptedRate := func(result periodResult, minShare float64) {
 				// Both rates are in multiples of the baseline, and exclude the quiet tenant.
-				capacity := (admission.BurstFactor+1)/loadFactor - 1
 				rate := admission.BurstFactor - float64(result.burstRefusals)/float64(overloadTime/modelPushInterval)
 				if rate < minShare*capacity {
 					t.Errorf("at %.1f times the capacity, the accepted rate is %.1f, expected about %.1f", loadFactor, rate, capacity)
 				}
 			}
 			checkAcceptedRate(last, 0.8)
-			if loadFactor < 3 {
-				checkAcceptedRate(drain, 0.8)
-			} else {
-				checkAcceptedRate(drain, 0.6) // The known issue "The backlog of a long overload drains slowly".
-			}
+			checkAcceptedRate(drain, 0.8)
 			if later.burstRefusals > 0 {
 				t.Errorf("at %.1f times the capacity, the overload outlasts the burst by 30s: %+v", loadFactor, later)
 			}
 			m.runPeriod(1, time.Minute)
-			if result := m.runPeriod(1, 10*time.Second); result.maxBacklog > 2*modelRoundBytes {
+			if result := m.runPeriod(1, 10*time.Second); result.maxBacklog > 8*modelSliceBytes {
 				t.Errorf("at %.1f times the capacity, the backlog does not drain: %+v", loadFactor, result)
 			}
 		})
@@ -229,18 +230,15 @@ func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
 }
 
 func TestDeepOverloadOfASlowNodeEndsWithinThirtySeconds(t *testing.T) {
-	knownbug.Expect(t, "The backlog of a long overload drains slowly", "outlasts the burst", func() (err error) {
-		for _, recoveryMultiple := range []int{1, 2} {
-			runOverloadModel(t, 3/1.1, 1, func(_ *testing.T, m *overloadModel) {
-				m.runPeriod(admission.BurstFactor, 2*time.Minute)
-				m.runPeriod(recoveryMultiple, 30*time.Second)
-				if result := m.runPeriod(recoveryMultiple, time.Minute); result.burstRefusals > 0 || result.maxBacklog > 2*modelRoundBytes {
-					err = fmt.Errorf("at %d times the baseline, the overload outlasts the burst by 30s: %+v", recoveryMultiple, result)
-				}
-			})
-		}
-		return err
-	})
+	for _, recoveryMultiple := range []int{1, 2} {
+		runOverloadModel(t, 3/1.1, 1, func(t *testing.T, m *overloadModel) {
+			m.runPeriod(admission.BurstFactor, 2*time.Minute)
+			m.runPeriod(recoveryMultiple, 30*time.Second)
+			if result := m.runPeriod(recoveryMultiple, time.Minute); result.burstRefusals > 0 || result.maxBacklog > 8*modelSliceBytes {
+				t.Errorf("at %d times the baseline, the overload outlasts the burst by 30s: %+v", recoveryMultiple, result)
+			}
+		})
+	}
 }
 
 func TestTemporaryLossOfCapacityRefusesNoBurstThatFits(t *testing.T) {

@@ -11,47 +11,50 @@ const (
 	UpdateInterval = 500 * time.Millisecond
 	// A gap of maxUpdateGap between two updates shows that the process was paused.
 	maxUpdateGap = 3 * time.Second
-	// Rates are measured over observationTime, which covers a few rounds and outlasts a brief slowdown.
-	observationTime    = 25 * time.Second
-	backlogSampleCount = int(observationTime / UpdateInterval)
-	// The mean of loadSampleCount samples ignores the dips between the rounds of an overload.
-	loadSampleCount = 24
+	// Rates are averages with the time constant averagingTime, and their peaks decay with peakDecayTime.
+	averagingTime, peakDecayTime = 4 * time.Second, 30 * time.Second
 
-	// Writes saturate the cluster if a Load exceeds all of these. Time outside the slots counts as writes. Below minPeerSaturation, the
-	// other nodes have room for this node's part of the publishing.
+	// The cluster is saturated if a Load exceeds both of these. Below minPeerSaturation, the other nodes have room for this node's part
+	// of the publishing.
 	minSaturation     = 0.85
 	minPeerSaturation = 0.75
-	minWriteShare     = 0.65
-	// Load.Saturation is an average, which reaches minSaturation about onsetSampleCount updates after the cores have filled.
-	onsetSampleCount = 4
+	// A saturation lasts for saturationTimeout, which bridges the dips of an overload.
+	saturationTimeout = 4 * time.Second
+	// Publishing is stalled after stallTimeout without a commit.
+	stallTimeout = 3 * time.Second
 
-	// A lasting limit keeps the backlog near what a node publishes in targetBacklogTime, or twice the size at which a round starts.
-	targetBacklogTime      = 8 * time.Second
-	minBacklogBytesPerCore = 256 << 20
-	// maxGraceBytesPerCore starts the limit of a deep overload before observationTime has passed.
-	maxGraceBytesPerCore = 5 << 29
-	// In a catch-up, a round publishes more than arrives meanwhile, so the backlog does not double. maxGrowthFactor adds a margin.
-	maxGrowthFactor = 2.5
-	// These are the time constants with which tenantBacklog.publishRate and tenantBacklog.graceBytes decay.
-	publishTimeConstant, graceTimeConstant = 30 * time.Second, 15 * time.Second
-	// A limit ends once the backlog has been within its threshold for limitTimeout, which outlasts the dip after a long round.
-	limitTimeout = 30 * time.Second
+	// A limit starts once the backlog has grown by the arrivals of maxGrowth. In a saturated cluster, maxSaturatedGrowth suffices, if the
+	// writes would not fit without the searches either.
+	maxSaturatedGrowth = 6 * time.Second
+	maxGrowth          = 20 * time.Second
+	// It then moves the backlog toward what the node publishes in targetBacklogTime, and at least minBacklogBytesPerCore, which
+	// covers the slices in progress. A shortfall is admitted over fillTime, and an excess withheld over drainTime.
+	targetBacklogTime      = 6 * time.Second
+	minBacklogBytesPerCore = 128 << 20
+	fillTime, drainTime    = 15 * time.Second, 75 * time.Second
+	// minAdmittedShare of the publishing rate is admitted however large the backlog is. The rest drains it.
+	minAdmittedShare = 0.82
+	// A limit ends once the backlog has been within half of its target for limitTimeout.
+	limitTimeout = 15 * time.Second
+
+	// The limit falls from the whole burst at minDiskUsage to the baseline at maxDiskUsage, where replicas begin to refuse its records.
+	minDiskUsage, maxDiskUsage = 0.5, 0.75
 )
 
-// Load is a sample of the CPU use of a node.
+// Load is a sample of the resources of a node.
 type Load struct {
 	// Saturation is that of peer.Load, and PeerSaturation its median over the other nodes. WriteShare is Saturation without searches.
 	Saturation, PeerSaturation, WriteShare float64
-}
-
-func (l Load) isSaturatedByWrites() bool {
-	return l.Saturation > minSaturation && l.PeerSaturation > minPeerSaturation && l.WriteShare > minWriteShare
+	// DiskUsage is the used fraction of the space for records.
+	DiskUsage float64
 }
 
 // Backlog describes a large tenant on one node, in raw bytes.
 type Backlog struct {
 	// ReceivedBytes counts from the previous sample.
 	UnpublishedBytes, ReceivedBytes int64
+	// BaselineMultiple is the result of Limiter.GetBaselineMultiple.
+	BaselineMultiple float64
 }
 
 // Backpressure limits a burst to the rate at which the cluster can publish it. The zero value refuses nothing. It is safe for
@@ -61,102 +64,102 @@ type Backlog struct {
 // their latency, admits more than the cluster can sustain, and the unpublished data grows. Each search of the tenant must read all
 // of it.
 //
-// Neither saturation nor a backlog shows an overload: the catch-up after a fault has both. Refusing a burst that fits is worse than
-// a large backlog, so a limit starts only if writes saturate the cluster, the backlog has grown by maxGrowthFactor since they began to,
-// and it exceeds all that has arrived in observationTime. That threshold then falls to targetBacklogTime of publishing. The admitted
-// rate falls from the whole burst at the threshold to the baseline at twice the threshold.
+// A large backlog shows no overload: the catch-up after a fault has one too. Only its growth while publishing works does, so the
+// growth during a stall never counts, and only a filling disk limits a burst in an outage of the bucket. A limit then admits about the
+// rate of publishing, so the goodput stays level while the backlog drains.
 type Backpressure struct {
-	mutex      sync.Mutex
-	updateTime time.Time
-	// loads holds the last samples, oldest first.
-	loads   [loadSampleCount]Load
-	tenants map[string]*tenantBacklog
+	mutex sync.Mutex
+	// saturationTime is the last update at which the cluster was saturated.
+	updateTime, saturationTime time.Time
+	tenants                    map[string]*tenantBacklog
 }
 
 type tenantBacklog struct {
-	// samples has at most backlogSampleCount+1 elements, oldest first.
-	samples []Backlog
-	// publishRate is the recent maximum of the bytes per second over observationTime.
-	publishRate float64
-	// explainedBytes is the least backlog since writes began to saturate the cluster.
-	explainedBytes int64
-	// graceBytes is the threshold at which a limit starts. It decays during the limit.
-	graceBytes float64
-	// exceededTime is when a limited backlog last exceeded its threshold.
-	exceededTime time.Time
-	maxMultiple  float64
+	unpublishedBytes float64
+	// The rates are in bytes per second. baselineMultiple is averaged like them.
+	receiveRate, publishRate, peakPublishRate, baselineMultiple float64
+	// publishedBytes counts from commitTime, the last sample that has shown a commit.
+	publishedBytes float64
+	commitTime     time.Time
+	// growthBytes is the net growth of the backlog outside stalls, and saturatedGrowthBytes that of the present saturation,
+	// if publishing had got the time of the searches too.
+	growthBytes, saturatedGrowthBytes float64
+	// limitEnd is when the limit ends.
+	limitEnd time.Time
+	// maxMultiple is 0 without a limit.
+	maxMultiple float64
 }
 
-// Update adjusts the limits. backlogs is nil while publishing fails, which ends all limits.
+// Update adjusts the limits.
 func (b *Backpressure) Update(load Load, backlogs map[string]Backlog, coreCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now, previous := time.Now(), b.tenants
-	if now.Sub(b.updateTime) > maxUpdateGap {
+	elapsed := now.Sub(b.updateTime)
+	if elapsed > maxUpdateGap {
 		previous = nil
 	}
-	b.updateTime = now
-	copy(b.loads[:], b.loads[1:])
-	b.loads[loadSampleCount-1] = load
-	var mean Load
-	for _, sample := range b.loads {
-		mean.Saturation += sample.Saturation / loadSampleCount
-		mean.PeerSaturation += sample.PeerSaturation / loadSampleCount
-		mean.WriteShare += sample.WriteShare / loadSampleCount
+	if b.updateTime = now; load.Saturation > minSaturation && load.PeerSaturation > minPeerSaturation {
+		b.saturationTime = now
 	}
 	b.tenants = make(map[string]*tenantBacklog, len(backlogs))
 	for tenant, sample := range backlogs {
 		backlog := previous[tenant]
 		if backlog == nil {
-			backlog = &tenantBacklog{explainedBytes: sample.UnpublishedBytes}
+			backlog = &tenantBacklog{unpublishedBytes: float64(sample.UnpublishedBytes), commitTime: now}
+		} else {
+			backlog.addSample(now, max(elapsed, UpdateInterval), sample, load, now.Sub(b.saturationTime) < saturationTimeout)
 		}
 		b.tenants[tenant] = backlog
-		backlog.addSample(sample)
-		if now.Sub(backlog.exceededTime) >= limitTimeout {
-			backlog.resetThreshold(load.isSaturatedByWrites() || mean.isSaturatedByWrites(), int64(coreCount))
-			if !mean.isSaturatedByWrites() {
-				continue
-			}
-		}
-		backlog.updateLimit(now, minBacklogBytesPerCore*float64(coreCount))
+		backlog.updateLimit(now, load.DiskUsage, minBacklogBytesPerCore*float64(coreCount))
 	}
 }
 
-func (t *tenantBacklog) addSample(sample Backlog) {
-	t.samples = append(t.samples[max(len(t.samples)-backlogSampleCount, 0):], sample)
-	publishedBytes := t.samples[0].UnpublishedBytes + t.sumReceivedBytes() - sample.UnpublishedBytes
-	t.publishRate = max(t.publishRate*getDecay(publishTimeConstant), float64(publishedBytes)/observationTime.Seconds())
-	t.maxMultiple = 0
-	t.explainedBytes = min(t.explainedBytes, sample.UnpublishedBytes)
-}
-
-func (t *tenantBacklog) sumReceivedBytes() (sum int64) {
-	for _, sample := range t.samples[1:] {
-		sum += sample.ReceivedBytes
+func (t *tenantBacklog) addSample(now time.Time, elapsed time.Duration, sample Backlog, load Load, isSaturated bool) {
+	receivedBytes, growthBytes := float64(sample.ReceivedBytes), float64(sample.UnpublishedBytes)-t.unpublishedBytes
+	t.unpublishedBytes += growthBytes
+	t.publishedBytes += receivedBytes - growthBytes
+	t.receiveRate += getWeight(elapsed, averagingTime) * (receivedBytes/elapsed.Seconds() - t.receiveRate)
+	t.baselineMultiple += getWeight(elapsed, averagingTime) * (sample.BaselineMultiple - t.baselineMultiple)
+	// The two counts of a sample are not taken together, so a small difference is no commit.
+	if growthBytes < 0.9*receivedBytes {
+		interval := max(now.Sub(t.commitTime), UpdateInterval)
+		t.publishRate += getWeight(interval, averagingTime) * (t.publishedBytes/interval.Seconds() - t.publishRate)
+		t.peakPublishRate = max(t.peakPublishRate*(1-getWeight(interval, peakDecayTime)), t.publishRate)
+		t.commitTime, t.publishedBytes = now, 0
 	}
-	return sum
-}
-
-// resetThreshold updates a backlog without a limit.
-func (t *tenantBacklog) resetThreshold(isSaturated bool, coreCount int64) {
-	if !isSaturated {
-		t.explainedBytes = t.samples[max(len(t.samples)-1-onsetSampleCount, 0)].UnpublishedBytes
+	if isSaturated || now.Sub(t.commitTime) < stallTimeout {
+		t.growthBytes = max(t.growthBytes+growthBytes, 0)
 	}
-	receivedBytes := t.sumReceivedBytes() * int64(backlogSampleCount) / int64(max(len(t.samples)-1, 1))
-	t.graceBytes = max(float64(min(receivedBytes, maxGraceBytesPerCore*coreCount)), maxGrowthFactor*float64(t.explainedBytes))
-}
-
-func (t *tenantBacklog) updateLimit(now time.Time, minBytes float64) {
-	t.graceBytes *= getDecay(graceTimeConstant)
-	threshold := max(t.graceBytes, t.publishRate*targetBacklogTime.Seconds(), minBytes)
-	if fullness := float64(t.samples[len(t.samples)-1].UnpublishedBytes) / threshold; fullness > 1 {
-		t.exceededTime, t.maxMultiple = now, max((2-fullness)*BurstFactor, baselineRefillFactor)
+	publishableBytes := (receivedBytes - growthBytes) * max(load.Saturation/max(load.WriteShare, 0.1), 1)
+	if t.saturatedGrowthBytes = max(t.saturatedGrowthBytes+receivedBytes-publishableBytes, 0); !isSaturated {
+		t.saturatedGrowthBytes = 0
 	}
 }
 
-// getDecay returns the factor of an exponential decay over UpdateInterval.
-func getDecay(timeConstant time.Duration) float64 {
-	return math.Exp(-UpdateInterval.Seconds() / timeConstant.Seconds())
+// getWeight returns the weight in an exponential moving average of a sample that has held for elapsed.
+func getWeight(elapsed, timeConstant time.Duration) float64 {
+	return 1 - math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
+}
+
+func (t *tenantBacklog) updateLimit(now time.Time, diskUsage, minBytes float64) {
+	targetBytes := max(t.peakPublishRate*targetBacklogTime.Seconds(), minBytes)
+	// A round shows its progress only when it commits.
+	hasGrown := t.commitTime.Equal(now) && t.unpublishedBytes > targetBytes &&
+		(t.saturatedGrowthBytes > t.receiveRate*maxSaturatedGrowth.Seconds() || t.growthBytes > t.receiveRate*maxGrowth.Seconds())
+	maxMultiple := math.Inf(1)
+	if t.receiveRate > 0 && (hasGrown || now.Before(t.limitEnd) && t.unpublishedBytes > targetBytes/2) {
+		t.limitEnd = now.Add(limitTimeout)
+		excessBytes := t.unpublishedBytes - targetBytes
+		rate := max(t.publishRate-min(excessBytes/drainTime.Seconds(), excessBytes/fillTime.Seconds()), minAdmittedShare*t.publishRate)
+		maxMultiple = t.baselineMultiple * rate / t.receiveRate
+	}
+	if diskUsage > minDiskUsage {
+		maxMultiple = min(maxMultiple, refillFactor*(maxDiskUsage-diskUsage)/(maxDiskUsage-minDiskUsage))
+	}
+	if t.maxMultiple = max(maxMultiple, baselineRefillFactor); t.maxMultiple > refillFactor {
+		t.maxMultiple = 0
+	}
 }
 
 // GetMaxMultiple returns the limit on the cluster-wide admitted rate of tenant, as a multiple of its baseline, or 0 if it has none.

@@ -3,57 +3,66 @@ package admission
 import (
 	"cmp"
 	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"ringlog/internal/require"
 )
 
 // clusterModel is a cluster whose one large tenant offers BurstFactor times its baseline until burstEnd. Rates are in multiples of that
 // baseline, and sizes in seconds of it.
 type clusterModel struct {
-	// capacity is the speed of a round. Each takes the whole backlog, and saturates the cluster.
-	capacity float64
-	// From stallStart, rounds wait for stallTime without using the CPU, and fail if isFailing is set.
+	// capacity is the speed of publishing. Each commit takes a slice of at least a second of the baseline, or with usesRounds the
+	// whole backlog.
+	capacity   float64
+	usesRounds bool
+	// From stallStart, publishing waits for stallTime without using the CPU.
 	stallTime time.Duration
-	isFailing bool
-	// searchShare, unless it is 0, is what searches take beside a round. They also fill all other time.
+	// searchShare, unless it is 0, is what searches take beside publishing. They also fill all other time.
 	searchShare  float64
 	hasIdlePeers bool
-	// idleTime separates two rounds. The capacity is halved for the first slowTime.
-	idleTime, slowTime time.Duration
+	// The capacity is halved for the first slowTime, and returns to recoveredCapacity, if any, after stallStart.
+	slowTime          time.Duration
+	recoveredCapacity float64
 }
 
 const (
 	modelBaselineBytes = 8 << 20
 	stallStart         = time.Minute
 	burstEnd           = 5 * time.Minute
+	modelPeriod        = 30 * time.Second
 )
 
-// runBurst returns the mean admitted rate, and the largest backlog of the last minute.
-func (c clusterModel) runBurst(backpressure *Backpressure) (meanRate, maxBacklog float64) {
+// runBurst returns the mean admitted rate and the largest backlog of each modelPeriod.
+func (c clusterModel) runBurst(backpressure *Backpressure) (rates, backlogs []float64) {
 	const smoothingSeconds, minRoundSize = 1.5, 2 * BurstFactor
 	step := UpdateInterval.Seconds()
-	var backlog, roundSize, remainingSize, admittedSize float64
+	rates, backlogs = make([]float64, burstEnd/modelPeriod), make([]float64, burstEnd/modelPeriod)
+	var backlog, commitSize, remainingSize float64
 	var load Load
-	var roundTime time.Duration
 	for now := time.Duration(0); now < burstEnd; now += UpdateInterval {
-		rate, capacity := cmp.Or(backpressure.GetMaxMultiple("large"), BurstFactor), c.capacity
+		rate, capacity := min(cmp.Or(backpressure.GetMaxMultiple("large"), BurstFactor), BurstFactor), c.capacity
 		if now < c.slowTime {
 			capacity /= 2
+		} else if now > stallStart {
+			capacity = cmp.Or(c.recoveredCapacity, capacity)
 		}
-		backlog, admittedSize = backlog+rate*step, admittedSize+rate*step
-		if now > burstEnd-time.Minute {
-			maxBacklog = max(maxBacklog, backlog)
-		}
-		isStalled := now >= stallStart && now < stallStart+c.stallTime
-		if roundSize == 0 && backlog >= minRoundSize && now > roundTime+c.idleTime {
-			roundSize, remainingSize = backlog, backlog
+		backlog += rate * step
+		rates[now/modelPeriod] += rate * step / modelPeriod.Seconds()
+		backlogs[now/modelPeriod] = max(backlogs[now/modelPeriod], backlog)
+		if commitSize == 0 && backlog >= minRoundSize {
+			if commitSize = backlog; !c.usesRounds {
+				commitSize = capacity * step
+			}
+			remainingSize = commitSize
 		}
 		writeShare := 0.5
-		if roundSize > 0 && !isStalled {
+		if commitSize > 0 && (now < stallStart || now >= stallStart+c.stallTime) {
 			writeShare = 1 - c.searchShare
 			if remainingSize -= capacity * step; remainingSize <= 0 {
-				backlog, roundSize, roundTime = backlog-roundSize, 0, now
+				backlog, commitSize = backlog-commitSize, 0
 			}
 		}
 		weight := 1 - math.Exp(-step/smoothingSeconds)
@@ -62,17 +71,13 @@ func (c clusterModel) runBurst(backpressure *Backpressure) (meanRate, maxBacklog
 		if !c.hasIdlePeers {
 			load.PeerSaturation = load.Saturation
 		}
-		backlogs := map[string]Backlog{
-			"large":   {UnpublishedBytes: int64(backlog * modelBaselineBytes), ReceivedBytes: int64(rate * step * modelBaselineBytes)},
-			"current": {UnpublishedBytes: modelBaselineBytes, ReceivedBytes: modelBaselineBytes},
-		}
-		if isStalled && c.isFailing {
-			backlogs = nil
-		}
 		time.Sleep(UpdateInterval)
-		backpressure.Update(load, backlogs, 1)
+		backpressure.Update(load, map[string]Backlog{
+			"large":   {int64(backlog * modelBaselineBytes), int64(rate * step * modelBaselineBytes), rate},
+			"current": {modelBaselineBytes, modelBaselineBytes, 2},
+		}, 1)
 	}
-	return admittedSize / burstEnd.Seconds(), maxBacklog
+	return rates, backlogs
 }
 
 func TestBackpressureAdmitsABurstThatFits(t *testing.T) {
@@ -80,38 +85,69 @@ func TestBackpressureAdmitsABurstThatFits(t *testing.T) {
 		"a nearly full cluster":        {capacity: 12},
 		"the catch-up after a pause":   {capacity: 12, stallTime: 20 * time.Second},
 		"the catch-up after a kill":    {capacity: 12, stallTime: 3 * time.Second},
-		"the catch-up after an outage": {capacity: 12, stallTime: time.Minute, isFailing: true},
-		"a flood of searches":          {capacity: 8, searchShare: 0.4},
+		"the catch-up after an outage": {capacity: 12, stallTime: time.Minute},
+		"a minute of many searches":    {capacity: 8, searchShare: 0.4, recoveredCapacity: 12},
 		"a slowdown at the start":      {capacity: 13, slowTime: 15 * time.Second},
-		"one slow node":                {capacity: 8, hasIdlePeers: true},
+		"a minute of one slow node":    {capacity: 8, hasIdlePeers: true, recoveredCapacity: 12},
+	} {
+		for _, cluster.usesRounds = range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				if rates, _ := cluster.runBurst(&Backpressure{}); slices.Min(rates) < BurstFactor-1e-9 {
+					t.Errorf("%s, %+v: the admitted multiples are %.2f, expected %d", name, cluster, rates, BurstFactor)
+				}
+			})
+		}
+	}
+}
+
+func TestBackpressureBoundsTheBacklogOfAnOverloadInSecondsOfWork(t *testing.T) {
+	// The peak is what the cluster accepts before the limit starts, in seconds of the burst.
+	const maxWorkSeconds, maxSaturatedPeakSeconds, maxPeakSeconds = 12, 10, 22
+	for _, cluster := range []clusterModel{
+		{capacity: BurstFactor / 1.1}, {capacity: BurstFactor / 1.5}, {capacity: BurstFactor / 3.0},
+		{capacity: BurstFactor / 1.5, searchShare: 0.4}, {capacity: BurstFactor / 1.5, hasIdlePeers: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			if rate, _ := cluster.runBurst(&Backpressure{}); rate != BurstFactor {
-				t.Errorf("%s: %.2f times the baseline was admitted, expected %d", name, rate, BurstFactor)
+			var backpressure Backpressure
+			rates, backlogs := cluster.runBurst(&backpressure)
+			peakSeconds := float64(maxSaturatedPeakSeconds)
+			if cluster.hasIdlePeers || cluster.searchShare > 0 {
+				peakSeconds = maxPeakSeconds
+			}
+			if slices.Min(rates) < 0.8*cluster.capacity || slices.Max(backlogs) > peakSeconds*BurstFactor ||
+				backlogs[len(backlogs)-1] > maxWorkSeconds*cluster.capacity {
+				t.Errorf("%+v: the admitted multiples are %.1f, and the backlogs %.0f", cluster, rates, backlogs)
+			}
+			if backpressure.GetMaxMultiple("current") > 0 || backpressure.GetMaxMultiple("small") > 0 {
+				t.Error("another tenant is limited")
+			}
+			backpressure.Update(Load{}, map[string]Backlog{"large": {UnpublishedBytes: minBacklogBytesPerCore / 2}}, 1)
+			require.Equal(t, 0, backpressure.GetMaxMultiple("large"))
+		})
+	}
+}
+
+func TestBackpressureBoundsTheBacklogOfRounds(t *testing.T) {
+	const maxWorkSeconds = 30
+	for _, loadFactor := range []float64{1.1, 1.5, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := clusterModel{capacity: BurstFactor / loadFactor, usesRounds: true}
+			rates, backlogs := cluster.runBurst(&Backpressure{})
+			var meanRate float64
+			for _, rate := range rates {
+				meanRate += rate / float64(len(rates))
+			}
+			if meanRate < 0.8*cluster.capacity || slices.Max(backlogs[len(backlogs)-2:]) > maxWorkSeconds*cluster.capacity {
+				t.Errorf("%+v: the admitted multiples are %.1f, and the backlogs %.0f", cluster, rates, backlogs)
 			}
 		})
 	}
 }
 
-func TestBackpressureBoundsTheBacklogOfAnOverloadInSecondsOfWork(t *testing.T) {
-	const maxWorkSeconds = 30
-	for _, cluster := range []clusterModel{
-		{capacity: BurstFactor / 1.1}, {capacity: BurstFactor / 1.5}, {capacity: BurstFactor / 3.0},
-		{capacity: BurstFactor / 1.5, idleTime: 2 * time.Second},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var backpressure Backpressure
-			rate, backlog := cluster.runBurst(&backpressure)
-			if rate < 0.8*cluster.capacity || backlog > maxWorkSeconds*cluster.capacity {
-				t.Errorf("%+v: the rate is %.1f, and the largest backlog %.0f s of work", cluster, rate, backlog/cluster.capacity)
-			}
-			if backpressure.GetMaxMultiple("current") > 0 || backpressure.GetMaxMultiple("small") > 0 {
-				t.Error("another tenant is limited")
-			}
-			backpressure.Update(Load{}, map[string]Backlog{"large": {UnpublishedBytes: minBacklogBytesPerCore}}, 1)
-			if actual := backpressure.GetMaxMultiple("large"); actual > 0 {
-				t.Errorf("%+v: a limit of %.1f outlasts the backlog", cluster, actual)
-			}
-		})
+func TestFillingDiskLimitsABurstWhilePublishingIsStalled(t *testing.T) {
+	for diskUsage, expected := range map[float64]float64{0.5: 0, 0.625: refillFactor / 2, 0.75: baselineRefillFactor} {
+		var backpressure Backpressure
+		backpressure.Update(Load{DiskUsage: diskUsage}, map[string]Backlog{"large": {UnpublishedBytes: 1 << 30}}, 1)
+		require.Equal(t, expected, backpressure.GetMaxMultiple("large"))
 	}
 }

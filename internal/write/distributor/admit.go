@@ -26,6 +26,8 @@ const (
 var (
 	errBurstLimited = status.Errorf(status.RateLimited,
 		"the cluster is overloaded: the tenants furthest above their baselines are temporarily limited; nothing of this push was stored")
+	errBacklogLimited = status.Errorf(status.RateLimited,
+		"the cluster is overloaded: the tenant's burst arrives faster than it can be written to the bucket; nothing of this push was stored")
 	errOverloaded = status.Errorf(status.Unavailable, "the cluster is overloaded: earlier pushes take too long to be acknowledged")
 )
 
@@ -41,9 +43,11 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 		j.state.lastUsed = time.Now()
 		burst = limiter.GetBurst()
 		j.isAboveBaseline = burst.IsAboveBaseline
-		err = limiter.Check()
-		if err == nil && d.exceedsBacklogLimit(j.state, burst) {
-			err = errBurstLimited
+		if err = limiter.Check(); err != nil {
+			d.countRefusal(causeRate)
+		} else if d.exceedsBacklogLimit(j.state, burst) {
+			d.countRefusal(causeBacklog)
+			err = errBacklogLimited
 		}
 	})
 	if err != nil {
@@ -123,6 +127,8 @@ func (d *Distributor) scheduleRetry(j *pushJob, err error) error {
 		d.retries.RecordStored(now, byteCount)
 		j.state.retries.RecordStored(now, byteCount)
 		return nil
+	case d.config.Peers.IsOutlier(d.config.Server.GetPeer()):
+		return err // The other nodes have room, and the rate of this one says nothing about theirs.
 	case isRateLimited(err):
 		schedule = &j.state.retries
 	case !errors.Is(err, errOverloaded):
@@ -135,13 +141,17 @@ func (d *Distributor) scheduleRetry(j *pushJob, err error) error {
 // routeInWindow is route within the node's flow control.
 func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admission.Burst) (push.Rejection, error) {
 	window, request := d.selectWindow(burst), j.newWindowRequest(burst)
+	waitStart := time.Now()
 	if !window.Acquire(ctx, request, maxWindowWait) {
-		return push.Rejection{}, d.refuseOverload(j, burst)
+		return push.Rejection{}, d.refuseOverload(j, burst, causeBaselineTimeout, causeBurstTimeout)
 	}
 	var latency time.Duration
 	defer func() { window.Release(request, latency) }()
 	start := time.Now()
 	rejection, err := d.route(ctx, j)
+	if err != nil && status.GetCode(err) == status.Unavailable && getUntimedHash(err) == 0 {
+		d.countRefusal(causeNotStored)
+	}
 	// A refusal or a missing quorum says nothing about queueing.
 	if isStored := err == nil && j.hasEntries; isStored || ctx.Err() != nil {
 		elapsed := time.Since(start)
@@ -149,6 +159,8 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 			// A window that has seen only a congested cluster would take its queues for the base latency.
 			d.baselineWindow.RecordLatency(elapsed)
 			d.burstWindow.RecordLatency(elapsed)
+			d.metrics.windows[burst.IsActive].waitSeconds.Add(start.Sub(waitStart).Seconds())
+			d.metrics.windows[burst.IsActive].duration.Observe(elapsed.Seconds())
 		}
 		latency = max(elapsed-getSizeTime(j.estimateRawBytes()), time.Microsecond)
 	}
@@ -156,7 +168,12 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 }
 
 // refuseOverload counts a push that got no room in its window, and returns its error.
-func (d *Distributor) refuseOverload(j *pushJob, burst admission.Burst) error {
+func (d *Distributor) refuseOverload(j *pushJob, burst admission.Burst, baselineCause, burstCause refusalCause) error {
+	if burst.IsActive {
+		d.countRefusal(burstCause)
+	} else {
+		d.countRefusal(baselineCause)
+	}
 	switch {
 	case burst.IsAboveBaseline:
 		d.countUndecoded(j, outcomeRateLimited)
@@ -190,6 +207,7 @@ func (d *Distributor) admit(j *pushJob, batch *push.Batch) (isAboveBaseline bool
 			j.admittedBytes = rawBytes
 			j.isAdmitted, j.hasEntries = true, true
 		} else {
+			d.countRefusal(causeRate)
 			d.countBytes(j, outcomeRateLimited, rawBytes)
 		}
 		limiter.Offer(rawBytes)

@@ -5,21 +5,21 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
 	"ringlog/internal/write/admission"
 )
 
-// limitBacklogs reports growing backlogs of tenants on a saturated node, until they get only their baselines.
+// limitBacklogs reports backlogs of tenants on a nearly full disk, so that they get only their baselines.
 func (n *testNode) limitBacklogs(tenants ...string) {
-	for step := range int64(100) {
-		backlogs := map[string]admission.Backlog{}
-		for _, tenant := range tenants {
-			backlogs[tenant] = admission.Backlog{UnpublishedBytes: step << 30, ReceivedBytes: 1 << 30}
-		}
-		n.Backpressure.Update(admission.Load{Saturation: 1, PeerSaturation: 1, WriteShare: 1}, backlogs, 1)
+	backlogs := map[string]admission.Backlog{}
+	for _, tenant := range tenants {
+		backlogs[tenant] = admission.Backlog{UnpublishedBytes: 1 << 30}
 	}
+	n.UpdateBackpressure(admission.Load{DiskUsage: 0.9}, backlogs)
 }
 
 // newUnreadableRequest returns a push that fails with status.Unavailable if its body is read.
@@ -52,4 +52,5 @@ func TestGrowingBacklogRefusesOnlyABurstAndBeforeItsBodyIsRead(t *testing.T) {
 	request.Tenant = "quiet"
 	_, err := sender.Push(t.Context(), request)
 	checkNoError(t, err)
+	checkEqual(t, true, testutil.ToFloat64(sender.metrics.refusals.WithLabelValues(string(causeBacklog))) > 0)
 }

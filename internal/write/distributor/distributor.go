@@ -81,14 +81,12 @@ type Config struct {
 
 // Distributor handles the pushes of one node. It is safe for concurrent use.
 type Distributor struct {
-	// Backpressure is for the node to update.
-	Backpressure admission.Backpressure
-
 	config  Config
 	metrics metrics
 
 	burstWindow, baselineWindow, arrivalWindow *admission.Window
 	batcher                                    batcher
+	backpressure                               admission.Backpressure
 	// retries schedules the pushes that get errOverloaded.
 	retries       admission.RetrySchedule
 	runningPushes runningPushes
@@ -187,7 +185,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	upload.IsPrefetched = request.IsPrefetched
 	finishUpload, isAdmitted := d.selectWindow(burst).AdmitUpload(upload)
 	if !isAdmitted {
-		return push.Rejection{}, d.refuseOverload(j, burst)
+		return push.Rejection{}, d.refuseOverload(j, burst, causeBaselineQueue, causeBurstQueue)
 	}
 	body := d.newPushBody(request)
 	defer body.release()

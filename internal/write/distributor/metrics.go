@@ -29,11 +29,33 @@ const (
 
 var outcomeNames = [outcomeCount]string{"accepted", "refused", "rejected", "failed"}
 
+// refusalCause is why a node has answered a push with 429 or 503.
+type refusalCause string
+
+// A full queue refuses a push before its body is read, and a timeout afterwards.
+const (
+	causeRate            refusalCause = "rate"
+	causeBacklog         refusalCause = "backlog"
+	causeBurstQueue      refusalCause = "burst_queue"
+	causeBurstTimeout    refusalCause = "burst_timeout"
+	causeBaselineQueue   refusalCause = "baseline_queue"
+	causeBaselineTimeout refusalCause = "baseline_timeout"
+	causeNotStored       refusalCause = "not_stored"
+)
+
+// windowMetrics describes the stored pushes of one window.
+type windowMetrics struct {
+	waitSeconds prometheus.Counter
+	duration    prometheus.Observer
+}
+
 type metrics struct {
+	// windows is indexed by admission.Burst.IsActive.
+	windows                                         map[bool]windowMetrics
 	bytes                                           [outcomeCount]prometheus.Counter
 	acceptedEntries, rejectedEntries, batchedPushes prometheus.Counter
 	forwards, hedges, reroutedRecords, spreadRuns   prometheus.Counter
-	renewals                                        *prometheus.CounterVec
+	renewals, refusals                              *prometheus.CounterVec
 }
 
 func newMetrics(d *Distributor) metrics {
@@ -45,8 +67,15 @@ func newMetrics(d *Distributor) metrics {
 	newCounterVector := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
 	}
+	waitSeconds := newCounterVector("window_wait_seconds_total", "Time for which stored pushes have waited for the window.", "window")
+	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: prefix + "store_duration_seconds", Help: "Time from the end of the wait for the window until a push is stored.",
+		Buckets: []float64{0.025, 0.1, 0.25, 1},
+	}, []string{"window"})
+	windows := map[bool]windowMetrics{}
 	for name, window := range map[string]*admission.Window{"burst": d.burstWindow, "baseline": d.baselineWindow} {
 		labels := prometheus.Labels{"window": name}
+		windows[window == d.burstWindow] = windowMetrics{waitSeconds.WithLabelValues(name), durations.WithLabelValues(name)}
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: prefix + "window_bytes", Help: "Bytes of pushes that this node may have in progress.", ConstLabels: labels,
 		}, func() float64 {
@@ -65,6 +94,8 @@ func newMetrics(d *Distributor) metrics {
 	}
 	entries := newCounterVector("entries_total", "Entries of pushes that were answered with 2xx or 400.", "outcome")
 	m := metrics{
+		windows:         windows,
+		refusals:        newCounterVector("refused_pushes_total", "Attempts to store a push that this node has ended with 429 or 503.", "cause"),
 		acceptedEntries: entries.WithLabelValues(outcomeNames[outcomeAccepted]),
 		rejectedEntries: entries.WithLabelValues(outcomeNames[outcomeInvalid]),
 		batchedPushes:   newCounter("batched_pushes_total", "Small pushes that were held, to share messages and syncs."),
@@ -86,6 +117,10 @@ func describeResult(err error) string {
 		return "failure"
 	}
 	return "success"
+}
+
+func (d *Distributor) countRefusal(cause refusalCause) {
+	d.metrics.refusals.WithLabelValues(string(cause)).Inc()
 }
 
 // countBytes counts one attempt at j in the metrics.

@@ -41,8 +41,15 @@ func (q *quota) check(tenant string) error {
 		q.name, q.total, q.limit, q.byTenant[tenant])
 }
 
-// isNearlyFull reports whether three quarters of the limit are in use.
-func (q *quota) isNearlyFull() bool { return q.total >= q.limit-q.limit/4 }
+// nearlyFullUsage is the used fraction of a limit from which a node flushes early, and refuses the excess of bursts.
+const nearlyFullUsage = 0.75
+
+func (q *quota) getUsage() float64 {
+	if q.limit <= 0 {
+		return 1
+	}
+	return float64(q.total) / float64(q.limit)
+}
 
 // capacity bounds the records that an ingester accepts (I4), fairly by tenant (I9).
 type capacity struct {
@@ -50,8 +57,8 @@ type capacity struct {
 
 	mutex              sync.Mutex
 	queue, disk, index quota
-	// isWALNearlyFull is set if the WAL's segments fill three quarters of the space that they may take.
-	isWALNearlyFull bool
+	// segmentUsage is the fraction that the WAL's segments fill of the space that they may take.
+	segmentUsage float64
 	// unreservedBytes is the part of index.total that memory knows.
 	unreservedBytes int64
 	// receivedBytes holds the raw bytes of each large tenant since the last takeReceivedBytes.
@@ -98,7 +105,7 @@ func (c *capacity) checkExcess() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, resource := range [...]*quota{&c.disk, &c.index} {
-		if resource.isNearlyFull() {
+		if resource.getUsage() >= nearlyFullUsage {
 			return status.Errorf(resource.code, "the ingester's %s is full for tenants above their baselines: %d of %d bytes are in use",
 				resource.name, resource.total, resource.limit)
 		}
@@ -146,12 +153,14 @@ func (c *capacity) addRestored(records []*replica.Record) {
 	}
 }
 
-// isNearlyFull reports whether records fill three quarters of the disk limit or of the index limit, or keep WAL
-// segments that do.
-func (c *capacity) isNearlyFull() bool {
+// getUsage returns the largest fraction that records, or the WAL segments that they keep, fill of the disk limit or of the index limit.
+func (c *capacity) getUsage() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.disk.total > 0 && (c.disk.isNearlyFull() || c.index.isNearlyFull() || c.isWALNearlyFull)
+	if c.disk.total == 0 {
+		return 0
+	}
+	return max(c.disk.getUsage(), c.index.getUsage(), c.segmentUsage)
 }
 
 // setDiskUsage lets the WAL, whose segments have walBytes, grow by freeBytes less the reserve, up to maxBytes in all.
@@ -161,5 +170,7 @@ func (c *capacity) setDiskUsage(walBytes, freeBytes, maxBytes int64) {
 	c.disk.limit = max(0, min(maxBytes, c.disk.total+freeBytes-minFreeDiskBytes))
 	// One unflushed record keeps its whole segment. No flush frees the active segment, and the one before it is usually in use.
 	segments := quota{total: walBytes - 2*segmentBytes, limit: min(maxBytes, walBytes+freeBytes-minFreeDiskBytes)}
-	c.isWALNearlyFull = segments.total > 0 && segments.isNearlyFull()
+	if c.segmentUsage = 0; segments.total > 0 {
+		c.segmentUsage = segments.getUsage()
+	}
 }

@@ -76,7 +76,7 @@ func (i *Ingester) Run(ctx context.Context) error {
 		case <-ticker.C:
 			i.checkDiskSpace()
 			i.tickPartitions()
-			if i.capacity.isNearlyFull() || i.config.Disk.GetFault() != nil {
+			if i.capacity.getUsage() >= nearlyFullUsage || i.config.Disk.GetFault() != nil {
 				for _, p := range i.getPartitions() {
 					p.requestEarlyFlush()
 				}

@@ -40,14 +40,11 @@ func (i *Ingester) GetNoticeIDs() map[model.PartitionID]model.IDSet {
 	return ids
 }
 
-// SampleLargeBacklogs sums the results of replica.Replica.AddLargeBacklogs, and restarts the counts of received bytes. It returns nil
-// while an upload is failing.
+// SampleLargeBacklogs sums the results of replica.Replica.AddLargeBacklogs, and restarts the counts of received bytes.
 func (i *Ingester) SampleLargeBacklogs() map[string]admission.Backlog {
-	receivedBytes, backlogBytes, isValid := i.capacity.takeReceivedBytes(), map[string]int64{}, true
+	receivedBytes, backlogBytes := i.capacity.takeReceivedBytes(), map[string]int64{}
 	for _, p := range i.getPartitions() {
-		if p.withLock(func() { isValid = p.replica.AddLargeBacklogs(backlogBytes) }); !isValid {
-			return nil
-		}
+		p.withLock(func() { p.replica.AddLargeBacklogs(backlogBytes) })
 	}
 	backlogs := make(map[string]admission.Backlog, len(backlogBytes))
 	for tenant, size := range backlogBytes {
@@ -55,6 +52,9 @@ func (i *Ingester) SampleLargeBacklogs() map[string]admission.Backlog {
 	}
 	return backlogs
 }
+
+// GetDiskUsage returns the largest used fraction of the limits on the stored records.
+func (i *Ingester) GetDiskUsage() float64 { return i.capacity.getUsage() }
 
 // ReportNotices calls replica.Replica.ReportNotices, if the node has a replica of partition id.
 func (i *Ingester) ReportNotices(id model.PartitionID) (report *replica.NoticeReport) {
