@@ -88,6 +88,8 @@ type Controller struct {
 	unreachableSince map[model.NodeID]time.Time
 	// survivorSince holds the partitions that have a survivor, and unreleasedSince those for which hasUnreleasedReplica is true.
 	survivorSince, unreleasedSince map[model.PartitionID]time.Time
+	// dueSince holds the partitions that have been unwritable for their timeout.
+	dueSince map[model.PartitionID]time.Time
 	// hasCatchingUpPeer means that a survivor waits for a reachable peer, for at most catchUpTimeout.
 	hasCatchingUpPeer bool
 	// isolatedSince is zero while the controller reaches most nodes.

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -167,5 +168,25 @@ func TestPartitionsWithoutQuorumWaitForTheOperator(t *testing.T) {
 	c.assertState(1, ring.StateLost)
 	if c.ring.PublishedThrough < c.now.UnixNano() {
 		t.Fatalf("expected queries to read the manifests after a loss, actual published timestamp %d", c.ring.PublishedThrough)
+	}
+}
+
+func TestFewUnwritablePartitionsOfALargeRingGetTimeToRecover(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, unwritableCount int
+		isDelayed                  bool
+	}{{30, 2, true}, {30, ring.MinShardSize, false}, {6, 1, false}} {
+		c := startSettledCluster(t, test.nodeCount)
+		unwritable := c.ring.Partitions[:test.unwritableCount]
+		c.editStatus = func(_ model.NodeID, status *ring.ReplicaStatus) {
+			if slices.ContainsFunc(unwritable, func(partition ring.Partition) bool { return partition.ID == status.Partition }) {
+				status.Required = 1
+			}
+		}
+		c.controller = controller.New(c.config) // Its first round polls all nodes.
+		if test.isDelayed {
+			c.assertUnchangedFor(controller.DefaultDeadTimeout / 2)
+		}
+		c.runUntil("the partitions are replaced", 12*time.Second, c.hasNewWritePlacement)
 	}
 }

@@ -15,12 +15,18 @@ import (
 // Such a partition takes no writes. Neither does one whose two ready replicas require a third that cannot vote. The controller
 // replaces both kinds long before the dead timeout: it marks their unreachable nodes as down, except in a failed zone, or else
 // gives the same nodes a new partition.
+//
+// On congested or slow machines, replicas miss each other for seconds again and again, and a new partition of the same nodes does no
+// better. Each ring change adds work on all nodes, though. So a few such partitions of a large ring, whose pushes the others of each
+// shard take, get half of the dead timeout to recover.
 
 const (
 	// unwritableTimeout is how long such a partition waits for an unreachable replica, or for its release.
 	unwritableTimeout = 5 * time.Second
 	// catchUpTimeout is how long a survivor waits for a running peer. With its own disk, that peer is ready after 10 s.
 	catchUpTimeout = 15 * time.Second
+	// Unwritable partitions are few if they are under one in minPartitionsPerUnwritable, and cannot be a whole shard.
+	minPartitionsPerUnwritable = 10
 )
 
 // SelectSurvivors returns the elements of statuses that have a survivor of a partition of r, which may be nil. The caller sets
@@ -103,7 +109,8 @@ func (d *decision) findUnwritablePartitions() {
 	survivorSince, unreleasedSince := d.survivorSince, d.unreleasedSince
 	d.survivorSince, d.unreleasedSince = map[model.PartitionID]time.Time{}, map[model.PartitionID]time.Time{}
 	d.hasCatchingUpPeer = false
-	for _, partition := range d.next.GetPlacementPartitions(&d.next.Placements[len(d.next.Placements)-1]) {
+	partitions, dueSince := d.next.GetPlacementPartitions(&d.next.Placements[len(d.next.Placements)-1]), map[model.PartitionID]time.Time{}
+	for _, partition := range partitions {
 		isDue, isReleaseOverdue := false, false
 		if d.replies.hasUnreleasedReplica(partition) {
 			d.unreleasedSince[partition.ID] = cmp.Or(unreleasedSince[partition.ID], d.now)
@@ -118,7 +125,14 @@ func (d *decision) findUnwritablePartitions() {
 		}
 		if isDue {
 			d.unwritablePartitions = append(d.unwritablePartitions, partition)
+			dueSince[partition.ID] = cmp.Or(d.dueSince[partition.ID], d.now)
 		}
+	}
+	d.dueSince = dueSince
+	if count := len(dueSince); count < ring.MinShardSize && count*minPartitionsPerUnwritable < len(partitions) {
+		d.unwritablePartitions = slices.DeleteFunc(d.unwritablePartitions, func(partition ring.Partition) bool {
+			return d.now.Sub(dueSince[partition.ID]) < d.config.DeadTimeout/2
+		})
 	}
 }
 
