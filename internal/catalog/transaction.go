@@ -149,6 +149,7 @@ type Change struct {
 	dependents []Object
 	// isContended keeps the added objects in the root, and leaves their pages to the next commit.
 	isContended bool
+	uploaded    uploadedPages
 }
 
 // maxAttemptsWithPages bounds the attempts of a commit that move its objects to pages. Those take so long that a
@@ -175,7 +176,11 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	}
 	attemptedBase := base
 	attemptCount := 0
+	change.uploaded = uploadedPages{}
 	committed, err := base.update(ctx, func(current *Manifest, mayHaveApplied bool) (next *root, err error) {
+		if mayHaveApplied {
+			clear(change.uploaded) // A later commit may have replaced those pages, and scheduled their deletion.
+		}
 		// A change without additions is safe to apply again: if the first PUT applied, it fails with ErrSuperseded.
 		if mayHaveApplied && len(change.Add) > 0 {
 			if hasApplied, err := current.resolveAttempt(ctx, attemptedBase, change); hasApplied || err != nil {
@@ -274,7 +279,7 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	added, removed := slices.Concat(change.Add, clearSpareFlags(change.dependents)), slices.Concat(change.Remove, change.dependents)
 	slices.SortFunc(added, compareObjects)
 	slices.SortFunc(removed, compareObjects)
-	editor := treeEditor{base: m, isContended: change.isContended}
+	editor := treeEditor{base: m, isContended: change.isContended, uploaded: change.uploaded}
 	if next.Tree, err = editor.editRoot(ctx, added, removed); err != nil {
 		return nil, nil, err
 	}

@@ -252,3 +252,22 @@ func TestLargeCommitIsNotStarvedBySmallOnes(t *testing.T) {
 	memory.SetHook(nil)
 	requireObjects(t, store, slices.Concat(added, others, []Object{replaceObjects(t, store)})...)
 }
+
+func TestRefusedAttemptsOfACommitLeaveNoPageBehind(t *testing.T) {
+	memory := buckettest.NewMemory()
+	store, rival := newTestStore(memory, smallPageLimits), newTestStore(memory, smallPageLimits)
+	transaction := beginTransaction(t, store)
+	var objects []Object
+	for index := range int64(40) {
+		objects = append(objects, uploadObject(t, transaction, model.TimeRange{Min: index, Max: index}))
+	}
+	require.Value(transaction.Commit(t.Context(), Change{Add: objects}))
+	removed, kept := []Object{objects[0], objects[20]}, slices.Concat(objects[1:20], objects[21:])
+	interceptOnce(memory, bucket.OperationPutIf, func(apply func() error) error {
+		kept = append(kept, replaceObjects(t, rival))
+		return apply()
+	})
+	added := replaceObjects(t, store, removed...)
+	requireObjects(t, store, append(kept, added)...)
+	require.Equal(t, []string(nil), collectGarbage(t, store, CollectAllEpochs))
+}

@@ -18,6 +18,33 @@ type treeEditor struct {
 	isContended bool
 	// replacedPages holds the keys of the pages that the new tree no longer refers to.
 	replacedPages []string
+	// uploaded may be nil.
+	uploaded uploadedPages
+}
+
+// uploadedPages holds, by their first keys, the pages that refused attempts of one commit have uploaded. The next attempt
+// reuses those that it needs again. It then takes only as long as a small commit, so those cannot starve it.
+type uploadedPages map[sortKey][]uploadedPage
+
+type uploadedPage struct {
+	content   *page
+	reference pageReference
+}
+
+// storePage returns a reference to a stored page with content.
+func (e *treeEditor) storePage(ctx context.Context, content *page) (pageReference, error) {
+	current, first := &e.base.snapshot.Value, content.summarize().First
+	for _, other := range e.uploaded[first] {
+		if other.reference.ID.Epoch >= current.MinEpoch && slices.Equal(other.content.Children, content.Children) &&
+			slices.EqualFunc(other.content.Objects, content.Objects, func(a, b Object) bool { return a.hasSameFields(&b) }) {
+			return other.reference, nil
+		}
+	}
+	reference, err := e.base.store.putPage(ctx, e.base.tenant, current.Epoch, content)
+	if err == nil && e.uploaded != nil {
+		e.uploaded[first] = append(e.uploaded[first], uploadedPage{content, reference})
+	}
+	return reference, err
 }
 
 // editRoot returns the root page with added and without removed, which are both sorted.
@@ -119,7 +146,7 @@ func (e *treeEditor) storePages(ctx context.Context, dst []pageReference, conten
 		parts = append(parts, page{Children: children})
 	}
 	for index := range parts {
-		reference, err := store.putPage(ctx, e.base.tenant, e.base.snapshot.Value.Epoch, &parts[index])
+		reference, err := e.storePage(ctx, &parts[index])
 		if err != nil {
 			return nil, err
 		}

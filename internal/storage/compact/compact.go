@@ -99,11 +99,6 @@ type tenantCompaction struct {
 	isForced      bool
 	// needsSecondPass is set if the final merges or a split leave unchecked objects.
 	needsSecondPass bool
-	// hasEarlierCopies is set if the pass has listed or committed an object with that field. writtenCopies holds the latter.
-	hasEarlierCopies bool
-	writtenCopies    map[catalog.ObjectID]bool
-	// splitDay, unless it is nil, is a day whose unfinished runs need the final merge in any mode.
-	splitDay *int64
 }
 
 // CompactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
@@ -116,7 +111,7 @@ func (c *Compactor) CompactTenantAsOf(ctx context.Context, tenant string, mode M
 ) error {
 	pass := tenantCompaction{
 		Compactor: c, tenant: tenant, retained: model.AllTime, deletionDelay: deletionDelay, isForced: mode == Forced,
-		writtenCopies: map[catalog.ObjectID]bool{}, requestTime: requestTime,
+		requestTime: requestTime,
 	}
 	if err := c.RunExclusively(ctx, tenant, mode, pass.run); err != nil {
 		return fmt.Errorf("compact tenant %q: %w", tenant, err)
@@ -133,13 +128,9 @@ func (p *tenantCompaction) run(ctx context.Context) error {
 	var failures parallel.ErrorSummary
 	failures.Add(p.loadRetention(ctx))
 	failures.Add(p.expireAndMerge(ctx))
-	if !p.isForced && p.hasEarlierCopies {
-		failures.Add(p.mergeStoredCopies(ctx))
-	}
-	// A further pass may leave copies too. The limit ends the compaction of a tenant whose writers never pause.
-	for passCount := 0; p.isForced && (p.needsSecondPass || p.hasEarlierCopies) && passCount < maxExtraPasses; passCount++ {
-		failures.Add(p.mergeStoredCopies(ctx))
-		p.needsSecondPass, p.hasEarlierCopies = false, false
+	// The limit ends the compaction of a tenant whose writers never pause.
+	for passCount := 0; p.isForced && p.needsSecondPass && passCount < maxExtraPasses; passCount++ {
+		p.needsSecondPass = false
 		if failures.Add(p.expireAndMerge(ctx)); failures.Err() != nil {
 			break
 		}
@@ -154,7 +145,7 @@ func (p *tenantCompaction) mayHaveWork(ctx context.Context) bool {
 		return true
 	}
 	hasExpiredObjects, days, err := estimate.findWork(ctx)
-	return err != nil || hasExpiredObjects || len(days) > 0 || estimate.hasEarlierCopies
+	return err != nil || hasExpiredObjects || len(days) > 0
 }
 
 func (p *tenantCompaction) expireAndMerge(ctx context.Context) error {
@@ -197,7 +188,6 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		if err != nil {
 			return false, nil, err
 		}
-		p.hasEarlierCopies = p.hasEarlierCopies || object.HasEarlierCopies
 		day := merge.GetDay(object.Section.TimeRange.Max)
 		if summaries[day] == nil {
 			summaries[day] = map[uint64]catalog.Object{}
@@ -226,9 +216,6 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 func (p *tenantCompaction) selectRuns(runs []merge.SortedRun, day int64) (selected []merge.SortedRun, isFinal bool) {
 	if p.isForced {
 		return selectFinalRuns(runs, p.retained), true
-	}
-	if p.splitDay != nil {
-		return selectFinalRuns(runs, model.AllTime), true
 	}
 	return selectBackgroundRuns(runs, day, p.startTime, p.config.Interval)
 }
@@ -269,8 +256,6 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 		if err != nil {
 			return false, err
 		}
-		// Another node may have written such an object since findWork.
-		p.hasEarlierCopies = p.hasEarlierCopies || object.HasEarlierCopies
 		// Any subset of a sorted run is sorted too, so a partial listing is a valid input.
 		objects = append(objects, object)
 		if !p.isForced && len(objects) == maxPlannedObjects {
@@ -296,5 +281,5 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 	}
 	err = set.runMerges(ctx, transaction, merges)
 	// A forced pass ends with the merge of everything that it listed, even if new objects keep arriving.
-	return !p.isForced && p.splitDay == nil || !set.isLast || isFinished(selected[0]), err
+	return !p.isForced || !set.isLast || isFinished(selected[0]), err
 }

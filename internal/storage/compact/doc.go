@@ -2,13 +2,13 @@
 //
 // # Expiry
 //
-// A finished run is encoded again only by a merge of copies. Every merge drops duplicates. Compaction also drops
+// A finished run is never encoded again in the background. Every merge drops duplicates. Compaction also drops
 // expired entries, by the retention and the time that it reads from the bucket, and logs and counts them. Each attempt
 // at such a commit reads the retention again after the root. A change that lengthens a retention gives the root of each
 // affected tenant a new version before it applies, so an attempt that was paused fails. It then deletes, without the
 // delay, the published level-0 objects, and those tenants' unlisted objects and covered deferred sections. POST
-// /admin/compact runs the final merge of every day at once. It includes the finished runs that have expired entries or
-// later copies, and first splits such an object if it is joined.
+// /admin/compact runs the final merge of every day at once. It includes the finished runs that have expired entries,
+// and first splits such an object if it is joined.
 //
 // # Divided merges
 //

@@ -23,12 +23,12 @@ func getJoinPeriod(timestamp int64) int64 { return timestamp / joinPeriod }
 
 // isJoinDue reports whether run is finished, and old enough that searches need its time slices no longer.
 func (p *tenantCompaction) isJoinDue(run merge.SortedRun) bool {
-	return isFinished(run) && p.hasReachedJoinAge(run)
+	return run.IsChecked && isFinished(run) && p.hasReachedJoinAge(run)
 }
 
 func (p *tenantCompaction) hasReachedJoinAge(run merge.SortedRun) bool {
 	cutoff := p.startTime.Add(-sliceLifetime * p.config.Interval)
-	return !p.isForced && p.splitDay == nil && !run.CreatedAt.After(p.startTime) && run.TimeRange.Max <= cutoff.UnixNano()
+	return !p.isForced && !run.CreatedAt.After(p.startTime) && run.TimeRange.Max <= cutoff.UnixNano()
 }
 
 // PlanJoins divides objects into groups of at most maxBytes, whose members are close in time and start at nearby

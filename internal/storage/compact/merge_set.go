@@ -72,9 +72,11 @@ func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transac
 	if err != nil {
 		return err
 	}
-	hasOnlyLaterCopies := !slices.ContainsFunc(removed, func(object catalog.Object) bool { return !object.HasOnlyLaterCopies })
-	for index := range output.Objects {
-		output.Objects[index].HasOnlyLaterCopies = hasOnlyLaterCopies
+	if runs[0].IsSpare {
+		hasOnlyLaterCopies := !slices.ContainsFunc(removed, func(object catalog.Object) bool { return !object.HasOnlyLaterCopies })
+		for index := range output.Objects {
+			output.Objects[index].HasOnlyLaterCopies = hasOnlyLaterCopies
+		}
 	}
 	if err := r.commitLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -82,10 +84,5 @@ func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transac
 	defer r.commitLock.Release(1)
 	err = r.commitChange(ctx, transaction, removed, output)
 	r.needsSecondPass = r.needsSecondPass || len(transaction.ListUncheckedObjects()) > 0
-	for _, object := range output.Objects {
-		if object.HasEarlierCopies {
-			r.hasEarlierCopies, r.writtenCopies[object.ID] = true, true
-		}
-	}
 	return err
 }

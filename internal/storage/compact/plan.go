@@ -36,7 +36,7 @@ func getSizeTier(size int64) int {
 // constant now ends even if runs keep arriving.
 func selectBackgroundRuns(runs []merge.SortedRun, day int64, now time.Time, interval time.Duration,
 ) (selected []merge.SortedRun, isFinal bool) {
-	runs = slices.DeleteFunc(runs, func(run merge.SortedRun) bool { return isFinished(run) || run.HasEarlierCopies })
+	runs = slices.DeleteFunc(runs, isFinished)
 	if isFinalForm(runs) {
 		return nil, false
 	}
@@ -79,8 +79,9 @@ func splitByTier(runs []merge.SortedRun) (tiers [][]merge.SortedRun) {
 	return tiers
 }
 
+// isFinished reports whether a merge of run would gain nothing, unless it has expired entries.
 func isFinished(run merge.SortedRun) bool {
-	return run.IsChecked && run.RawBytes >= merge.FinishedRunBytes
+	return run.IsChecked && run.RawBytes >= merge.FinishedRunBytes || run.HasEarlierCopies
 }
 
 // isFinalForm reports whether the unfinished sorted runs of one day are at most one, which is checked.
@@ -93,7 +94,7 @@ func isFinalForm(runs []merge.SortedRun) bool {
 func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (unfinished []merge.SortedRun) {
 	for index, run := range runs {
 		switch {
-		case run.Objects[0].IsJoined || run.HasEarlierCopies:
+		case run.Objects[0].IsJoined:
 		case !isFinished(run):
 			unfinished = append(unfinished, run)
 		case run.TimeRange.Min < retained.Min:

@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,8 +10,11 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
+	"ringlog/internal/storage/merge"
 )
 
 // newAttempt returns the entries of original with another arrival.
@@ -45,46 +49,49 @@ func (f *fixture) newImport() []record {
 	return []record{f.newRecord(shape), f.newRecord(shape)}
 }
 
-func (f *fixture) requireLastArrivals(earliest time.Time) {
-	f.t.Helper()
+// countEntriesWithArrival returns the number of stored entries whose last arrival is at least earliest.
+func (f *fixture) countEntriesWithArrival(earliest time.Time) (count int) {
 	for _, object := range f.listObjects(largeTenant) {
-		data, _, err := f.bucket.Get(f.t.Context(), object.Key(), "")
-		requireNoError(f.t, err)
-		read := block.NewBytesReader(data, 0)
-		blocks, err := block.ReadBlockList(object.Section, read)
-		requireNoError(f.t, err)
-		entries := block.Merge([]block.Source{block.NewSectionSource(blocks, read, 1<<20)}, block.ScanOptions{TimeRange: model.AllTime})
-		for entries.Next() {
-			if actual := entries.Run().Entries[0].GetLastArrival(); actual < earliest.UnixMicro() {
-				f.t.Fatalf("an entry has the last arrival %d, expected at least %d", actual, earliest.UnixMicro())
-			}
-		}
-		requireNoError(f.t, entries.Err())
-		entries.Close()
+		inputs := []merge.Input{merge.NewInput([]catalog.Object{object})}
+		require.Value(merge.CountEntriesWithin(f.t.Context(), f.flusher.store, inputs, merge.CountOptions{
+			TimeRange: model.AllTime, VisitRun: func(run model.Run) {
+				count += len(slices.DeleteFunc(slices.Clone(run.Entries), func(entry model.Entry) bool {
+					return entry.GetLastArrival() < earliest.UnixMicro()
+				}))
+			},
+		}))
 	}
+	return count
 }
 
-func TestOneCompactionMergesALateResendAndKeepsItsArrival(t *testing.T) {
+func TestCompactionKeepsTheArrivalOfALateResendAndRewritesNoHolder(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for _, test := range []struct{ isJoined, isForced bool }{{false, false}, {true, false}, {true, true}} {
+	for _, test := range []struct{ isUpgradePending, isForced bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				f.isUpgradePending = true // Otherwise the resend stays in a spare object.
+				runCompaction := func() {
+					time.Sleep(48 * time.Hour)
+					if test.isForced {
+						requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+					} else {
+						requireNoError(t, f.flusher.Maintain(t.Context()))
+					}
+				}
 				records := f.newImport()
 				f.importRecords(records, time.Minute)
-				if test.isJoined {
-					time.Sleep(4 * time.Hour)
-					requireNoError(t, f.flusher.Maintain(t.Context()))
+				time.Sleep(4 * time.Hour)
+				requireNoError(t, f.flusher.Maintain(t.Context()))
+				holder, resendTime := f.listObjects(largeTenant)[0], time.Now()
+				f.sequence, f.isUpgradePending = 0, test.isUpgradePending
+				f.publishRecords(newAttempt(records[0], resendTime), newAttempt(records[1], resendTime))
+				if runCompaction(); test.isUpgradePending {
+					require.Equal(t, 0, f.countSpareEntries(largeTenant))
+					f.isUpgradePending = false
+					runCompaction()
 				}
-				resendTime := time.Now()
-				f.importRecords(records, 0)
-				if test.isForced {
-					requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
-				} else {
-					requireNoError(t, f.flusher.Maintain(t.Context()))
-				}
-				f.requireChecked()
-				f.requireLastArrivals(resendTime)
+				require.Equal(t, []catalog.Object{holder}, catalog.OmitSpareObjects(f.listObjects(largeTenant)))
+				require.Equal(t, len(f.entries[largeTenant]), f.countEntriesWithArrival(resendTime))
+				require.Equal(t, []string(nil), f.verifyBucket().Problems)
 			})
 		})
 	}
@@ -105,21 +112,49 @@ func TestCompactionDropsALateResendOfEntriesThatWerePublishedOnTime(t *testing.T
 	})
 }
 
-func TestCompactionRewritesACheckedObjectOnceForManyLateResends(t *testing.T) {
+// Each holder spans all streams, as slices do, and the unchecked entries take over 20 batches of a probe.
+func TestCompactionReadsEachHolderAboutOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.isUpgradePending = true
+		time.Sleep(time.Minute)
+		f.flusher.budget.ObjectBytes = 32 << 20
 		var resent []record
-		for range 10 {
-			resent = append(resent, f.newRecord(push{largeTenant, 1, 1, time.Nanosecond}))
+		for range 6 {
+			resent = append(resent, f.newRecord(push{largeTenant, 300, 1, 12 * time.Second}))
+			f.sequence = max(f.sequence, model.LargeTenantSequence)
+			f.publishRecords(newAttempt(resent[len(resent)-1], time.Now()), f.newRecord(push{largeTenant, 300, 30, 12 * time.Second}))
 		}
-		f.sequence, f.flusher.budget.ObjectBytes = model.LargeTenantSequence, 32<<20
-		f.publishRecords(append(resent, f.newRecord(push{largeTenant, 30, 300, time.Second}))...)
-		f.importRecords(resent, 0)
-		requireNoError(t, f.flusher.Maintain(t.Context()))
+		holders := f.listObjects(largeTenant)
+		f.sequence, f.flusher.budget.DenseBlockBytes = 0, 128<<10
+		f.publishRecords(append(resent, f.newRecord(push{largeTenant, 300, 30, 12 * time.Second}))...)
+		counter := f.countRequests(0)
+		requireNoError(t, f.flusher.RunTask(t.Context(), Task{Tenants: []string{largeTenant}, DeletionDelay: time.Hour}))
+		if actual, limit := counter.counts[bucket.OperationReadRange], 12*len(holders); actual > limit {
+			t.Errorf("compaction made %d reads for %d holders, expected at most %d", actual, len(holders), limit)
+		}
+		require.Equal(t, 10800.0, testutil.ToFloat64(f.flusher.metrics.compacted.Entries))
+		require.Equal(t, 1800, f.countSpareEntries(largeTenant))
+		require.Equal(t, false, f.listSpareObjects(largeTenant)[0].HasOnlyLaterCopies)
 		f.requireChecked()
-		if expected, actual := float64(len(f.entries[largeTenant])), testutil.ToFloat64(f.flusher.metrics.compacted.Entries); actual != expected {
-			t.Errorf("compaction wrote %v entries, expected %v", actual, expected)
+	})
+}
+
+func TestCompactionKeepsAFewCopiesInsteadOfVerifyingALargeHolder(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Minute)
+		f.flusher.budget.ObjectBytes = 32 << 20
+		small, large := f.newRecord(push{largeTenant, 2, 2, time.Second}), f.newRecord(push{largeTenant, 30, 2000, time.Second})
+		f.publishRecords(small, large)
+		for _, resent := range []record{large, small} {
+			requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+			require.Equal(t, 0, f.countSpareEntries(largeTenant))
+			f.publishRecords(resent)
 		}
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		require.Equal(t, 4, f.countSpareEntries(largeTenant))
+		require.Equal(t, true, f.listSpareObjects(largeTenant)[0].HasOnlyLaterCopies)
+		f.requireFinalForm()
 	})
 }
 

@@ -287,7 +287,7 @@ func TestPartsOfARoundHaveSimilarSizesWithAFewHotStreams(t *testing.T) {
 	})
 }
 
-func TestForcedCompactionRemovesExpiredEntriesAndLaterCopiesFromJoinedObjects(t *testing.T) {
+func TestForcedCompactionRemovesExpiredEntriesAndFindsCopiesInJoinedObjects(t *testing.T) {
 	for _, isExpiry := range []bool{true, false} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			time.Sleep(time.Minute)
@@ -314,9 +314,14 @@ func TestForcedCompactionRemovesExpiredEntriesAndLaterCopiesFromJoinedObjects(t 
 				f.publishRecords(original)
 			}
 			requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
-			f.requireChecked()
-			if report := f.verifyBucket(); report.StoredEntries != report.DistinctEntries {
-				t.Errorf("%d entries are stored, expected %d", report.StoredEntries, report.DistinctEntries)
+			spareCount := f.countSpareEntries(largeTenant)
+			if isExpiry {
+				f.requireChecked()
+			} else if spareCount != 1 || !catalog.AreChecked(catalog.OmitSpareObjects(f.listObjects(largeTenant))) {
+				t.Errorf("the objects are %+v, expected checked ones and a spare one with the earlier copy", f.listObjects(largeTenant))
+			}
+			if report := f.verifyBucket(); report.StoredEntries != report.DistinctEntries+spareCount || report.ProblemCount > 0 {
+				t.Errorf("the report is %+v, expected no problem, and no copies but %d spare ones", report, spareCount)
 			}
 		})
 	}

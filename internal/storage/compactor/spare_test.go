@@ -191,8 +191,8 @@ func TestRoundWritesNoSpareObjectBeforeTheUpgradeIsFinalized(t *testing.T) {
 			owner.runRound(originals, 10, start, start)
 		}
 		require.Equal(t, "RLC\x04", string(f.readObject(catalog.ManifestKey(largeTenant))[:4]))
-		requireNoError(t, f.flusher.Maintain(t.Context()))
-		f.requireChecked()
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireEntries(2)
 		require.Equal(t, 0, f.countSpareEntries(largeTenant))
 	})
 }

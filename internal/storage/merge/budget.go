@@ -185,18 +185,21 @@ func (b *Budget) allocateMerge(inputs []Input, options block.WriterOptions, conc
 
 // estimateWriterMemory returns the size of the output buffer of a merge, and that of all its memory besides the inputs.
 func (b *Budget) estimateWriterMemory(inputs []Input, options block.WriterOptions) (outputBytes, totalBytes int64) {
-	var decodedBytes int64
-	for _, input := range inputs {
-		for _, stored := range input {
-			decodedBytes += estimateDecodedBytes(stored.Summary)
-		}
-	}
 	// An object ends inside a stream at 1.5 times ObjectBytes, and is then followed by its index.
 	largestObjectBytes := b.ObjectBytes*3/2 + b.ObjectBytes/8
 	outputBytes = min(SumInputBytes(inputs), largestObjectBytes)
 	headAndIndexBytes := outputBytes / 4
-	encoderBytes := encoderBlockCount * min(decodedBytes, int64(options.BlockBytes))
+	encoderBytes := encoderBlockCount * min(sumDecodedBytes(inputs), int64(options.BlockBytes))
 	return outputBytes, mergeOverheadBytes + encoderBytes + outputBytes + headAndIndexBytes
+}
+
+func sumDecodedBytes(inputs []Input) (size int64) {
+	for _, input := range inputs {
+		for _, stored := range input {
+			size += estimateDecodedBytes(stored.Summary)
+		}
+	}
+	return size
 }
 
 func sumInputMemory(inputs []Input, readAheadBytes int64) (size int64) {

@@ -3,11 +3,9 @@ package merge
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
-	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
@@ -53,24 +51,7 @@ type CountOptions struct {
 // CountEntriesWithin is CountEntries with options.
 func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Input, options CountOptions) (Counts, error) {
 	scanOptions := block.ScanOptions{TimeRange: options.TimeRange, MaxKeyBytes: options.MaxKeyBytes}
-	return countEntries(ctx, nil, store, inputs, scanOptions, NewInput(options.Counted), nil, options.VisitRun)
-}
-
-// ListSharingObjects returns those of others that have an entry of object.
-func (m *Merger) ListSharingObjects(ctx context.Context, object catalog.Object, others []catalog.Object) ([]catalog.Object, error) {
-	inputs := []Input{NewInput([]catalog.Object{object})}
-	// The prober holds a batch of object's entries, and one block of others.
-	probeBytes := 4 * int64(m.budget.GetWriterOptions(true).BlockBytes)
-	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{
-		Class: memory.Compaction, Tenant: object.Section.Tenant, Bytes: min(EstimateScanMemory(inputs)+probeBytes, m.budget.MergeBytes),
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer reservation.Release()
-	isShared := map[string]bool{}
-	_, err = countEntries(ctx, nil, m.store, inputs, block.ScanOptions{TimeRange: model.AllTime}, NewInput(others), func(key string) { isShared[key] = true }, nil)
-	return slices.DeleteFunc(slices.Clone(others), func(other catalog.Object) bool { return !isShared[other.Key()] }), err
+	return countEntries(ctx, nil, store, inputs, scanOptions, NewInput(options.Counted), options.VisitRun)
 }
 
 // describeAsObjects returns what a prober needs of sections, and the bucket key for each result of Object.Key. The sequence
@@ -88,9 +69,9 @@ func describeAsObjects(sections []Section) (objects []catalog.Object, bucketKeys
 	return objects, bucketKeys
 }
 
-// countEntries is CountEntriesWithin. slot may be nil. onCopy, if not nil, gets the key of the section that has a copy.
+// countEntries is CountEntriesWithin. slot may be nil.
 func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, options block.ScanOptions,
-	counted []Section, onCopy func(key string), visitRun func(model.Run),
+	counted []Section, visitRun func(model.Run),
 ) (counts Counts, err error) {
 	defer recovery.RecoverTo(&err)
 	runRead := func(read func() error) error { return slot.RunBlocking(ctx, read) }
@@ -108,9 +89,6 @@ func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, i
 		}
 		return probeError
 	})
-	if onCopy != nil {
-		prober.OnCopy = func(object *catalog.Object) { onCopy(counted[object.ID.Sequence].Key) }
-	}
 	merges := [][]Input{inputs}
 	if len(inputs) == 1 && inputs[0][0].IsJoined {
 		if merges, err = listBlockMerges(ctx, store, inputs[0][0]); err != nil {

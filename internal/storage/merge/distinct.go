@@ -109,5 +109,5 @@ func (c DistinctCounter) countWithinLimit(ctx context.Context, inputs []Input, c
 	if len(c.exclusions) > 0 {
 		options.Checkpoint = c.newFilterCheckpoint(ctx, slot)
 	}
-	return countEntries(ctx, slot, c.Store, inputs, options, counted, nil, nil)
+	return countEntries(ctx, slot, c.Store, inputs, options, counted, nil)
 }

@@ -116,6 +116,18 @@ func (m *localMerge) openEntries(ctx context.Context, timeRange model.TimeRange)
 	return block.Merge(sources, m.getScanOptions(timeRange)), nil
 }
 
+// openHeads returns the merged entries of the inputs in timeRange, without lines and metadata. The caller closes the result
+// unless there is an error.
+func (m *localMerge) openHeads(ctx context.Context, timeRange model.TimeRange) (*block.Iterator, error) {
+	sources, err := m.openInputs(ctx, timeRange)
+	if err != nil {
+		return nil, err
+	}
+	options := m.getScanOptions(timeRange)
+	options.SkipLines, options.SkipMetadata = true, true
+	return block.Merge(sources, options), nil
+}
+
 func (m *localMerge) getScanOptions(timeRange model.TimeRange) block.ScanOptions {
 	return block.ScanOptions{KeyRange: m.keyRange, TimeRange: timeRange, MaxKeyBytes: m.budget.KeyBytes}
 }
@@ -134,13 +146,10 @@ func (m *localMerge) findDays(ctx context.Context) ([]int64, error) {
 	}
 	if hasWideSection {
 		// Each day costs a pass over the inputs, so the timestamps tell which of the days in between are needed.
-		sources, err := m.openInputs(ctx, m.TimeRange)
+		entries, err := m.openHeads(ctx, m.TimeRange)
 		if err != nil {
 			return nil, err
 		}
-		options := m.getScanOptions(m.TimeRange)
-		options.SkipLines, options.SkipMetadata = true, true
-		entries := block.Merge(sources, options)
 		defer entries.Close()
 		for entries.Next() {
 			for _, entry := range entries.Run().Entries {

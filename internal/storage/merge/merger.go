@@ -130,8 +130,9 @@ type Output struct {
 // more than block.MinMergeSources inputs, and the caller must repeat it with half of them.
 func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	if job.Class == sched.Round {
-		job.windows, job.allowsSpare = newTimeWindows(job.Inputs), job.Transaction.AllowsSpareObjects()
+		job.windows = newTimeWindows(job.Inputs)
 	}
+	job.allowsSpare = job.Transaction.AllowsSpareObjects()
 	if job.IsDense && !job.IsSpare && !catalog.AreChecked(job.Replaced) {
 		timeRange := getInputTimeRange(job.Inputs).Intersect(job.TimeRange).Intersect(job.windows.getProbedRange())
 		if job.probed, err = job.Transaction.ListCheckedObjects(ctx, timeRange, job.Replaced); err != nil {

@@ -23,6 +23,12 @@ const (
 	// timestamps cannot delay publishing. Opening an object counts as objectOverheadEntries.
 	maxProbedEntries      = 16 << 20
 	objectOverheadEntries = 4 << 10
+	// A merge verifies holders of up to verifiedBytesPerInputByte times its size, which suffices to drop a repeated import, plus
+	// minVerifiedBytes.
+	verifiedBytesPerInputByte = 2
+	minVerifiedBytes          = 1 << 20
+	// lookaheadMemoryDivisor gives a probe.Lookahead its share of Budget.MergeBytes.
+	lookaheadMemoryDivisor = 4
 )
 
 var errProbeLimit = errors.New("the entries overlap too many checked objects")
@@ -40,21 +46,26 @@ type openOutput struct {
 	digestTable []byte
 	// firstArrival is the earliest of the entries' last arrivals.
 	firstArrival int64
+	// precedesHolder is set in a spare object with a probe.EarlierCopy.
+	precedesHolder bool
 }
 
-// windowWriter divides merged entries among sorted runs by time window, and omits those that a checked object has (T7).
-// An entry that precedes its checked copy in entry order must replace that one in results, so it goes to an unchecked
-// run instead (T11). So does a probe.LateRetry.
+// windowWriter divides merged entries among sorted runs by time window, and keeps those that a checked object has out of its
+// checked runs (T7). It omits such a copy only after it has verified the whole holder in the bucket, which for a few resends would
+// read every slice. Beyond maxVerifiedBytes, it therefore writes copies to a spare run. So it does with an entry that precedes its
+// checked copy in entry order, and must replace that one in results (T11), and with a probe.LateRetry.
 //
-// An omission needs a verification of the object with the other copy, so a round omits nothing, and writes a spare run instead. Until
-// catalog.SpareFeature is active, it writes those entries like earlier copies, which compaction merges with their holders.
+// Until catalog.SpareFeature is active, every holder is verified, and what must stay goes to a run with HasEarlierCopies.
 type windowWriter struct {
 	*localMerge
 	outputs         []openOutput
 	probes          []*windowProbe
 	hasDigestTables bool
-	// verifiedKeys holds the keys of the probed objects that verifyProbedObject has found intact.
-	verifiedKeys map[string]bool
+	// isVerified holds the probed objects that verifyHolder has found intact, and verifiedBytes their size.
+	isVerified    map[catalog.ObjectID]bool
+	verifiedBytes int64
+	// hasUnverifiedHolder is set from the first copy on whose holder is not in isVerified.
+	hasUnverifiedHolder bool
 }
 
 // windowProbe is the probe of a window that has had an entry.
@@ -63,12 +74,17 @@ type windowProbe struct {
 	window model.TimeRange
 	// hasFailed makes the window's open and later objects unchecked.
 	hasFailed bool
+	// holders has the objects in which the current batch has copies.
+	holders []*catalog.Object
+	// lookahead, if not nil, reads upcoming, which is opened by its first read.
+	lookahead *probe.Lookahead
+	upcoming  *block.Iterator
 }
 
 // writeWindows uploads the output of a merge that has time windows or objects to probe. The first pass over its inputs
 // writes the first maxWindowsPerPass windows that it meets, and lists the others.
 func (m *localMerge) writeWindows(ctx context.Context) error {
-	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit(), verifiedKeys: map[string]bool{}}
+	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit(), isVerified: map[catalog.ObjectID]bool{}, hasUnverifiedHolder: m.windows != nil}
 	isInFirstPass := map[model.TimeRange]bool{}
 	var remaining []model.TimeRange
 	duplicateCount, err := w.runPass(ctx, m.TimeRange, func(window model.TimeRange) bool {
@@ -103,7 +119,7 @@ func (w *windowWriter) runPass(ctx context.Context, timeRange model.TimeRange, i
 		return 0, err
 	}
 	defer entries.Close()
-	w.probes = nil
+	defer w.closeProbes()
 	for entries.Next() {
 		for run := w.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
 			window := w.windows.getWindow(run.Entries[0].Timestamp)
@@ -140,9 +156,9 @@ func (w *windowWriter) findProbe(window model.TimeRange) *windowProbe {
 	return nil
 }
 
-func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe.Finder {
+func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe, objects []catalog.Object) probe.Finder {
 	if w.windows == nil {
-		return probe.NewVerifyingFinder(w.newFetchFunc(ctx, w.slot, false), func(key string) error { return w.verifyProbedObject(ctx, key) })
+		return w.newLookaheadFinder(ctx, probed, objects)
 	}
 	find := probe.NewFinder(w.newFetchFunc(ctx, w.slot, true))
 	var entryCount int64
@@ -161,23 +177,62 @@ func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe
 	}
 }
 
-// verifyProbedObject returns nil if the bucket has the whole object with key, intact. An operator abandons an object
+// newLookaheadFinder returns a Finder that reads each block of objects about once, however many batches the inputs have.
+func (w *windowWriter) newLookaheadFinder(ctx context.Context, probed *windowProbe, objects []catalog.Object) probe.Finder {
+	fetch := w.newFetchFunc(ctx, w.slot, false)
+	if sumDecodedBytes(w.Inputs) <= int64(w.budget.GetWriterOptions(true).BlockBytes) {
+		return probe.NewFinder(fetch)
+	}
+	probed.lookahead = probe.NewLookahead(objects, fetch, func() (model.Run, error) {
+		if probed.upcoming == nil {
+			var err error
+			if probed.upcoming, err = w.openHeads(ctx, probed.window.Intersect(w.TimeRange)); err != nil {
+				return model.Run{}, err
+			}
+		}
+		if !probed.upcoming.Next() {
+			return model.Run{}, probed.upcoming.Err()
+		}
+		return probed.upcoming.Run(), w.slot.Checkpoint(ctx)
+	}, w.budget.MergeBytes/lookaheadMemoryDivisor)
+	return probed.lookahead.Find
+}
+
+func (w *windowWriter) closeProbes() {
+	for _, probed := range w.probes {
+		if probed.upcoming != nil {
+			probed.upcoming.Close()
+		}
+	}
+	w.probes = nil
+}
+
+// verifyHolders sets w.hasUnverifiedHolder unless the bucket has each of holders whole and intact. An operator abandons an object
 // for damage in any of its parts, and the entries that were dropped as copies of its entries would be lost with it.
-func (w *windowWriter) verifyProbedObject(ctx context.Context, key string) error {
-	if w.verifiedKeys[key] {
-		return nil
+func (w *windowWriter) verifyHolders(ctx context.Context, holders []*catalog.Object) error {
+	for _, holder := range holders {
+		if w.isVerified[holder.ID] || w.hasUnverifiedHolder {
+			continue
+		}
+		w.verifiedBytes += holder.Size
+		if w.allowsSpare && w.verifiedBytes > minVerifiedBytes+verifiedBytesPerInputByte*SumInputBytes(w.Inputs) {
+			w.hasUnverifiedHolder = true
+			return nil
+		}
+		if err := w.slot.RunBlocking(ctx, func() error { return w.verifyObject(ctx, holder) }); err != nil {
+			return err
+		}
+		w.isVerified[holder.ID] = true
 	}
-	object := &w.probed[slices.IndexFunc(w.probed, func(object catalog.Object) bool { return object.Key() == key })]
-	if err := w.slot.RunBlocking(ctx, func() error { return w.verifyObject(ctx, object) }); err != nil {
-		return err
-	}
-	w.verifiedKeys[key] = true
 	return nil
 }
 
 func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *windowProbe {
-	probed := &windowProbe{window: window}
-	probed.Prober = probe.New(selectObjects(w.probed, w.keyRange, window), w.newFinder(ctx, probed), func(run model.Run, results []probe.Result, probeError error) error {
+	probed, objects := &windowProbe{window: window}, selectObjects(w.probed, w.keyRange, window)
+	probed.Prober = probe.New(objects, w.newFinder(ctx, probed, objects), func(run model.Run, results []probe.Result, probeError error) error {
+		if probeError == nil {
+			probeError, probed.holders = w.verifyHolders(ctx, probed.holders), nil
+		}
 		if probeError == nil {
 			return w.writeProbedRun(ctx, window, run, results)
 		}
@@ -192,6 +247,7 @@ func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *wi
 		return w.writeRun(ctx, outputKey{window: window}, run)
 	})
 	probed.BatchBytes = w.budget.GetWriterOptions(true).BlockBytes
+	probed.OnCopy = func(holder *catalog.Object) { probed.holders = append(probed.holders, holder) }
 	w.probes = append(w.probes, probed)
 	return probed
 }
@@ -211,39 +267,44 @@ func (w *windowWriter) addRun(ctx context.Context, window model.TimeRange, run m
 // writeProbedRun divides run by results. It reorders run.Entries.
 func (w *windowWriter) writeProbedRun(ctx context.Context, window model.TimeRange, run model.Run, results []probe.Result) error {
 	absent := model.Run{Key: run.Key, Entries: run.Entries[:0]}
-	earlier, spare := model.Run{Key: run.Key}, model.Run{Key: run.Key}
+	kept, precedesHolder := model.Run{Key: run.Key}, false
 	for index, result := range results {
 		switch {
 		case result == probe.Absent:
 			absent.Entries = append(absent.Entries, run.Entries[index])
-		case result == probe.Copy && w.windows == nil:
+		case result == probe.Copy && !w.hasUnverifiedHolder:
 			w.output.DuplicateCount++
-		case result == probe.EarlierCopy || !w.allowsSpare:
-			earlier.Entries = append(earlier.Entries, run.Entries[index])
 		default:
-			spare.Entries = append(spare.Entries, run.Entries[index])
+			kept.Entries, precedesHolder = append(kept.Entries, run.Entries[index]), precedesHolder || result == probe.EarlierCopy
 		}
 		if result == probe.Copy {
 			w.digestCredits.Store(digestPartCount)
 		}
 	}
-	return errors.Join(w.writeRun(ctx, outputKey{window: window}, absent),
-		w.writeRun(ctx, outputKey{window: window, hasEarlierCopies: true}, earlier),
-		w.writeRun(ctx, outputKey{window: window, isSpare: true}, spare))
+	isSpare := w.allowsSpare && (w.windows == nil || !precedesHolder)
+	keptKey := outputKey{window: window, hasEarlierCopies: !isSpare, isSpare: isSpare}
+	if precedesHolder {
+		w.outputs[w.ensureOutput(ctx, keptKey)].precedesHolder = true
+	}
+	return errors.Join(w.writeRun(ctx, keptKey, kept), w.writeRun(ctx, outputKey{window: window}, absent))
+}
+
+// ensureOutput returns the index of the open output with key.
+func (w *windowWriter) ensureOutput(ctx context.Context, key outputKey) int {
+	if index := slices.IndexFunc(w.outputs, func(output openOutput) bool { return output.outputKey == key }); index >= 0 {
+		return index
+	}
+	writer := block.NewObjectWriter(nil, w.budget.GetWriterOptions(w.isDense(key)))
+	writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
+	w.outputs = append(w.outputs, openOutput{outputKey: key, writer: writer, firstArrival: math.MaxInt64})
+	return len(w.outputs) - 1
 }
 
 func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Run) error {
 	if len(run.Entries) == 0 {
 		return nil
 	}
-	index := slices.IndexFunc(w.outputs, func(output openOutput) bool { return output.outputKey == key })
-	if index < 0 {
-		index = len(w.outputs)
-		w.outputs = append(w.outputs, openOutput{
-			outputKey: key, writer: block.NewObjectWriter(nil, w.budget.GetWriterOptions(w.isDense(key))), firstArrival: math.MaxInt64,
-		})
-		w.outputs[index].writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
-	}
+	index := w.ensureOutput(ctx, key)
 	if w.hasDigestTables && !key.isSpare {
 		w.outputs[index].digestTable = probe.AppendDigestRows(w.outputs[index].digestTable, run.Entries)
 	}
@@ -267,6 +328,9 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 func (w *windowWriter) sumLabelBytes() (size int64) {
 	for _, output := range w.outputs {
 		size += output.writer.GetLabelBytes()
+	}
+	for _, probed := range w.probes {
+		size += probed.lookahead.GetMemoryBytes()
 	}
 	return size
 }
@@ -300,7 +364,7 @@ func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
 	_, err := w.uploadObject(ctx, output.writer, catalog.Object{
 		HasEarlierCopies: output.hasEarlierCopies,
 		IsChecked:        probed != nil && !probed.hasFailed && !output.hasEarlierCopies && !output.isSpare,
-		IsSpare:          output.isSpare, HasOnlyLaterCopies: output.isSpare,
+		IsSpare:          output.isSpare, HasOnlyLaterCopies: output.isSpare && !output.precedesHolder,
 		IsPublishedOnTime: w.isOnTime(output.firstArrival),
 	})
 	if err != nil {

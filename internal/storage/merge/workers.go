@@ -18,6 +18,8 @@ const (
 	maxParts = 512
 	// maxPeerAttempts is how often a part may fail on peers before this node runs it.
 	maxPeerAttempts = 2
+	// probedBytesPerPartByte enlarges the parts of a merge that probes much, since each reads heads of most probed slices.
+	probedBytesPerPartByte = 32
 )
 
 // Part is a request to merge the entries of one key range and time range, and to upload them without a commit.
@@ -39,7 +41,7 @@ type Part struct {
 	// Verified, if not nil, replaces all other fields. The part then only checks the checksums of that object. Only the owners of
 	// cluster version 2 send it.
 	Verified *catalog.Object `cbor:"21,keyasint,omitempty"`
-	// IsSpare is Job.IsSpare. AllowsSpare lets a round write the copies that it finds to spare objects.
+	// IsSpare is Job.IsSpare. AllowsSpare lets a part write the copies that it finds to spare objects.
 	IsSpare     bool `cbor:"22,keyasint,omitempty" since:"3"`
 	AllowsSpare bool `cbor:"23,keyasint,omitempty" since:"3"`
 }
@@ -129,6 +131,9 @@ func (p *WorkerPool) CountSlots() int {
 // countParts returns 1 for a job that is small compared with the pool's other merges.
 func (p *WorkerPool) countParts(job Job) int {
 	partBytes := max(p.partBytes, int64(len(job.Inputs))*p.merger.budget.PartBytesPerInput)
+	for index := range job.probed {
+		partBytes += job.probed[index].Size / probedBytesPerPartByte
+	}
 	count := int(min(SumInputBytes(job.Inputs)/partBytes, maxParts))
 	if count > p.CountSlots() {
 		// A remainder would run while most slots are idle.

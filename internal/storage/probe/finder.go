@@ -26,18 +26,9 @@ type VisitFunc func(object *catalog.Object, stored []model.Run)
 // NewFinder returns a Finder that reads objects with fetch. It reads each of their indexes only once, unless their keys
 // exceed maxRetainedKeyBytes.
 func NewFinder(fetch block.FetchFunc) Finder {
-	return NewVerifyingFinder(fetch, func(string) error { return nil })
-}
-
-// NewVerifyingFinder is NewFinder, but calls verifyObject with the key of an object each time before it passes on entries
-// of that object. An error of verifyObject ends the search.
-func NewVerifyingFinder(fetch block.FetchFunc, verifyObject func(key string) error) Finder {
 	blockLists := map[catalog.ObjectID][]block.Info{}
 	return func(objects []catalog.Object, runs []model.Run, visit VisitFunc) error {
-		return visitCandidateRows(blockLists, fetch, objects, runs, func(object *catalog.Object, rows *block.Rows) error {
-			if err := verifyObject(object.Key()); err != nil {
-				return err
-			}
+		return visitCandidateRows(blockLists, fetch, objects, newSet(runs), func(object *catalog.Object, rows *block.Rows) error {
 			return visitRows(object, rows, visit)
 		})
 	}
@@ -45,7 +36,7 @@ func NewVerifyingFinder(fetch block.FetchFunc, verifyObject func(key string) err
 
 // ListCandidateObjects returns the keys of the objects in which a Finder would find an entry. It reads no line.
 func ListCandidateObjects(fetch block.FetchFunc, objects []catalog.Object, runs []model.Run) (keys []string, err error) {
-	err = visitCandidateRows(map[catalog.ObjectID][]block.Info{}, fetch, objects, runs, func(object *catalog.Object, _ *block.Rows) error {
+	err = visitCandidateRows(map[catalog.ObjectID][]block.Info{}, fetch, objects, newSet(runs), func(object *catalog.Object, _ *block.Rows) error {
 		if key := object.Key(); !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
@@ -54,11 +45,10 @@ func ListCandidateObjects(fetch block.FetchFunc, objects []catalog.Object, runs 
 	return keys, err
 }
 
-// visitCandidateRows calls visit for each block with a row that has the stream and the fingerprint of an entry of runs.
-func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch block.FetchFunc, objects []catalog.Object, runs []model.Run,
+// visitCandidateRows calls visit for each block with a row that has the stream and the fingerprint of an entry of set.
+func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch block.FetchFunc, objects []catalog.Object, set Set,
 	visit func(object *catalog.Object, rows *block.Rows) error,
 ) error {
-	set := newSet(runs)
 	for batch := range slices.Chunk(objects, objectsPerBatch) {
 		if err := loadBlockLists(blockLists, batch, fetch); err != nil {
 			return err
@@ -130,6 +120,16 @@ func visitRows(object *catalog.Object, rows *block.Rows, visit VisitFunc) error 
 	}
 	visit(object, runs)
 	return nil
+}
+
+// selectObjects returns, in a new slice, the objects whose bounds allow an entry of s.
+func (s Set) selectObjects(objects []catalog.Object) (selected []catalog.Object) {
+	for index := range objects {
+		if object := &objects[index]; s.Overlaps(object.MinKey, object.MaxKey, object.Section.TimeRange) {
+			selected = append(selected, *object)
+		}
+	}
+	return selected
 }
 
 func newSet(runs []model.Run) Set {

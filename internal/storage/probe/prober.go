@@ -119,10 +119,7 @@ func (p *Prober) findCopies(runs []model.Run) ([][]Result, error) {
 	for index, run := range runs {
 		results[index] = make([]Result, len(run.Entries))
 	}
-	set := newSet(runs)
-	objects := slices.DeleteFunc(slices.Clone(p.objects), func(object catalog.Object) bool {
-		return !set.Overlaps(object.MinKey, object.MaxKey, object.Section.TimeRange)
-	})
+	objects := newSet(runs).selectObjects(p.objects)
 	if len(objects) == 0 {
 		return results, nil
 	}

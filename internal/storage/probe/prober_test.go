@@ -20,6 +20,9 @@ type memoryStore struct {
 	data      [][]byte
 	readBytes int
 	readError error
+	// lookaheadBytes, if positive, selects a Lookahead. It is told of the runs in announced.
+	lookaheadBytes int64
+	announced      []model.Run
 }
 
 func (s *memoryStore) addObject(t *testing.T, options block.WriterOptions, runs []model.Run) {
@@ -53,15 +56,27 @@ func (s *memoryStore) openObject(object *catalog.Object) block.ReadFunc {
 func (s *memoryStore) probeRuns(t *testing.T, runs []model.Run) (results []Result, probeErrors error) {
 	t.Helper()
 	var added, emitted []string
-	find := NewFinder(block.NewFetchFunc(func(key string) block.ReadFunc {
+	fetch := block.NewFetchFunc(func(key string) block.ReadFunc {
 		return s.openObject(&s.objects[slices.IndexFunc(s.objects, func(object catalog.Object) bool { return object.Key() == key })])
-	}))
+	})
+	find, announced := NewFinder(fetch), s.announced
+	if s.lookaheadBytes > 0 {
+		find = NewLookahead(s.objects, fetch, func() (next model.Run, _ error) {
+			if len(announced) > 0 {
+				next, announced = announced[0], announced[1:]
+			}
+			return next, nil
+		}, s.lookaheadBytes).Find
+	}
 	prober := New(s.objects, find, func(run model.Run, runResults []Result, err error) error {
 		results = append(results, runResults...)
 		probeErrors = errors.Join(probeErrors, err)
 		emitted = appendFormatted(emitted, run)
 		return nil
 	})
+	if s.lookaheadBytes > 0 {
+		prober.BatchBytes = 8 << 10
+	}
 	for _, run := range runs {
 		added = appendFormatted(added, run)
 		for entries := range slices.Chunk(run.Entries, 7) {
@@ -141,6 +156,15 @@ func TestProberAgreesWithLinearSearch(t *testing.T) {
 		store := &memoryStore{}
 		store.addObject(t, block.WriterOptions{Codec: block.CodecMinLZ, BlockBytes: 600}, storedRuns[0])
 		store.addObject(t, block.FinalOptions, storedRuns[1])
+		// The lookahead has room for nothing to everything, and is not told of some entries.
+		store.lookaheadBytes = int64(seed%3) << random.IntN(20)
+		for _, run := range probed {
+			for entries := range slices.Chunk(run.Entries, 1+random.IntN(30)) {
+				if seed%2 == 0 || random.IntN(20) > 0 {
+					store.announced = append(store.announced, model.Run{Key: run.Key, Entries: entries})
+				}
+			}
+		}
 		if actual, err := store.probeRuns(t, probed); err != nil || !slices.Equal(actual, expected) {
 			t.Fatalf("seed %d: results are %v with error %v; expected %v", seed, actual, err, expected)
 		}
@@ -172,9 +196,25 @@ func TestCostFollowsProbedEntries(t *testing.T) {
 	}
 
 	// These entries take several batches.
+	store.readBytes = 0
 	results, err = store.probeRuns(t, []model.Run{run})
 	if err != nil || slices.ContainsFunc(results, func(result Result) bool { return result != Copy }) {
 		t.Errorf("a stored entry is not reported as a copy; the error is %v", err)
+	}
+
+	// A plain Finder would read each block for a dozen batches. The rows of 1 MiB overflow, and those of 1 GiB do not.
+	run.Entries = run.Entries[:20_000]
+	limit := 3 * store.readBytes / 10
+	for _, store.lookaheadBytes = range []int64{1 << 20, 1 << 30} {
+		store.readBytes, store.announced = 0, nil
+		for entries := range slices.Chunk(run.Entries, 100) {
+			store.announced = append(store.announced, model.Run{Key: run.Key, Entries: entries})
+		}
+		results, err = store.probeRuns(t, []model.Run{run})
+		if err != nil || slices.Contains(results, Absent) || store.readBytes > limit {
+			t.Errorf("a lookahead of %d bytes has missed a copy, or read %d bytes, over %d; the error is %v",
+				store.lookaheadBytes, store.readBytes, limit, err)
+		}
 	}
 }
 

@@ -10,6 +10,6 @@ instead of about 2,000. Answers were exact.
 
 **Fix.** It splits a joined object that has expired entries or later copies, and merges the blocks.
 
-**Test.** `TestForcedCompactionRemovesExpiredEntriesAndLaterCopiesFromJoinedObjects`.
+**Test.** `TestForcedCompactionRemovesExpiredEntriesAndFindsCopiesInJoinedObjects`.
 
 **Cost.** Such an object, of up to 64 MiB, is encoded again.

@@ -14,8 +14,8 @@ objects with the checked ones, which keeps both arrivals in one entry. It first 
 **First attempt.** `231ce69` only kept the copies. An independent tester (a model), on that fix, found that each second import then added a copy for good,
 and that one `admin compact` left 1.95 copies, because the copies of a split object were checked before its blocks. It was undone until the merge existed.
 
-**Tests.** `TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject`, `TestOneCompactionMergesALateResendAndKeepsItsArrival`,
-`TestCompactionRewritesACheckedObjectOnceForManyLateResends` and `TestRoundDropsALateResendOfEntriesThatWerePublishedOnTime`.
+**Tests.** `TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject`, `TestCompactionKeepsTheArrivalOfALateResendAndRewritesNoHolder`
+ and `TestRoundDropsALateResendOfEntriesThatWerePublishedOnTime`.
 
 **Cost.** Such a resend is stored twice until the next compaction pass, which encodes the objects with its copies again. So does an
 earlier copy (T11), which only `admin compact` merged before. After a late second import of 2 to 4 million lines, an independent tester (a model) measured
