@@ -69,7 +69,9 @@ func (w *metricWorld) runRandomHistory(t *testing.T, check func(w *metricWorld, 
 	unit := choose(w.random, time.Nanosecond, 100*time.Millisecond, 10*time.Second, time.Hour)
 	cellBytes := choose[int64](w.random, 10<<10, 100<<10, 10<<20)
 	for _, node := range w.queriers {
-		node.Metrics.CellBytes = cellBytes
+		if node.Metrics.CellBytes = cellBytes; streamCount == 2 {
+			node.Metrics.FingerprintsPerFetch = -1 << 30 // Every probe is regrouped.
+		}
 	}
 	for index := range 100 {
 		offset := time.Duration(index) * 600 * time.Millisecond

@@ -107,6 +107,12 @@ func (r *ProbeRouter) findEntries(timeRange model.TimeRange) (from, to int) {
 	return from, sort.Search(len(r.entries), func(index int) bool { return r.entries[index].timestamp > timeRange.Max })
 }
 
+// CountEntries returns the number of fingerprints in timeRange.
+func (r *ProbeRouter) CountEntries(timeRange model.TimeRange) int64 {
+	from, to := r.findEntries(timeRange)
+	return int64(to - from)
+}
+
 // OverlapsObject reports whether any fingerprint lies within the bounds of object.
 func (r *ProbeRouter) OverlapsObject(object *catalog.Object) bool {
 	ranges := r.findStreams(object)

@@ -92,8 +92,7 @@ func (m *comparison) findCandidates(batches []*scannedBatch, checkpoint func() e
 func (c *cellQuery) identifyCandidates(ctx context.Context, m *comparison) error {
 	group, ctx := recovery.NewGroup(ctx)
 	group.Go(func() (err error) {
-		job := plan.Job[scanParameters, scanResult]{Procedure: probeProcedure, Sources: m.probed, IsLight: true}
-		m.baseBatches, err = c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
+		m.baseBatches, err = c.scatterTasks(ctx, c.newProbeJob(m), func(indexes []int, parameters *scanParameters) {
 			parameters.Candidates = m.router.SelectEntries(getElements(m.probed, indexes)).Encode()
 		})
 		return err

@@ -108,7 +108,10 @@ type Service struct {
 	CellBytes int64
 	// MaxComparedObjects is the size of a base up to which a comparison replaces a wait for the tables. Tests lower it too.
 	MaxComparedObjects int
-	metrics            serviceMetrics
+	// FingerprintsPerFetch is the number of fingerprints that cost as much to send to a worker as the heads of an object
+	// cost it to fetch. Tests lower it too.
+	FingerprintsPerFetch int64
+	metrics              serviceMetrics
 }
 
 // NewService returns a service whose queries run on coordinator.
@@ -116,7 +119,7 @@ func NewService(coordinator *plan.Coordinator, config Config) *Service {
 	cellBytes := min(config.Memory.GetMaxBytes(memory.Aggregate)/(4*maxConcurrentCells), maxCellBytes)
 	return &Service{
 		coordinator: coordinator, config: config, CellBytes: cellBytes, MaxComparedObjects: defaultMaxComparedObjects,
-		metrics: newServiceMetrics(config.Registerer),
+		FingerprintsPerFetch: defaultFingerprintsPerFetch, metrics: newServiceMetrics(config.Registerer),
 	}
 }
 

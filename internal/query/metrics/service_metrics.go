@@ -9,9 +9,9 @@ import (
 
 // serviceMetrics shows why counts repeat work, and what they wait for.
 type serviceMetrics struct {
-	tableCounts    *prometheus.CounterVec
-	restarts       prometheus.Counter
-	phaseDurations *prometheus.HistogramVec
+	tableCounts               *prometheus.CounterVec
+	restarts, regroupedProbes prometheus.Counter
+	phaseDurations            *prometheus.HistogramVec
 }
 
 func newServiceMetrics(registerer prometheus.Registerer) serviceMetrics {
@@ -24,6 +24,10 @@ func newServiceMetrics(registerer prometheus.Registerer) serviceMetrics {
 		restarts: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_querier_count_restarts_total",
 			Help: "Aggregations that started again because an object of their base was replaced.",
+		}),
+		regroupedProbes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "ringlog_querier_regrouped_probes_total",
+			Help: "Comparisons that divided their objects among the workers by time, and not by cache.",
 		}),
 		phaseDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "ringlog_querier_count_phase_seconds", Buckets: []float64{0.1, 0.3, 1, 3},

@@ -13,7 +13,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
-	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
@@ -154,24 +153,12 @@ func (l *leafQuery) getTableRange(whole overlay, probed []plan.Source) model.Tim
 	return timeRange
 }
 
-// compareSources is the order in which the coordinator and the workers number sources.
-func compareSources(a, b plan.Source) int {
-	switch {
-	case a.Record != nil && b.Record != nil:
-		return compareRecords(a.Record, b.Record)
-	case a.Record != nil:
-		return 1
-	case b.Record != nil:
+// getTaskOrder orders sources as a task has them: its sections, and then its records by partition.
+func getTaskOrder(source plan.Source) int64 {
+	if source.Record == nil {
 		return -1
 	}
-	return cmp.Compare(a.Section.Key, b.Section.Key)
-}
-
-func compareRecords(a, b *quorum.ListedRecord) int {
-	if a.Partition != b.Partition {
-		return cmp.Compare(a.Partition, b.Partition)
-	}
-	return model.CompareIDs(a.ID, b.ID)
+	return int64(source.Record.Partition)
 }
 
 // countThroughTables adds the entries of whole from start on, which is in timeRange. After an error that aggregateUncommitted
@@ -199,14 +186,14 @@ func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeR
 	}
 	whole.cell.TimeRange = running.TimeRange
 	sources := selectSources(whole.sources, whole.cell)
-	slices.SortFunc(sources, compareSources)
+	slices.SortFunc(sources, func(a, b plan.Source) int { return cmp.Compare(getTaskOrder(a), getTaskOrder(b)) })
 	var results []*tableResult
 	var heldBytes int64
 	defer func() { l.reservedBytes.Add(-heldBytes) }()
 	err = plan.Scatter(ctx, l.query, plan.Job[tableParameters, tableResult]{
 		Procedure: tableProcedure, Sources: sources, IsLight: l.isLight, MinBatchWeight: minBatchWeight,
 		Prepare: func(indexes []int, _ int) *tableParameters {
-			return &tableParameters{Leaf: l.name, Sum: l.sumParameters, Cell: whole.cell, Count: running, SourceIndexes: slices.Sorted(slices.Values(indexes))}
+			return &tableParameters{Leaf: l.name, Sum: l.sumParameters, Cell: whole.cell, Count: running, SourceIndexes: indexes}
 		},
 		Collect: func(_ []int, _ *tableParameters, result *tableResult) error {
 			if result.LimitMessage != "" {

@@ -12,7 +12,6 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/model"
-	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/status"
@@ -38,7 +37,8 @@ type tableParameters struct {
 	Sum   []byte      `cbor:"2,keyasint,omitempty"`
 	Cell  wire.Cell   `cbor:"3,keyasint"`
 	Count table.Count `cbor:"4,keyasint"`
-	// SourceIndexes holds the number of each source within the count, in the order of compareSources.
+	// SourceIndexes holds the number of each source within the count, which is the same in every attempt. The
+	// sections come first, and then the records.
 	SourceIndexes []int `cbor:"5,keyasint"`
 }
 
@@ -54,7 +54,7 @@ type tableResult struct {
 // sentBlock is a block of which a task has sent rows to the tables.
 type sentBlock struct {
 	id worker.BlockID
-	// source is an index in tableTask.sources.
+	// source is an index in tableParameters.SourceIndexes.
 	source int
 	// copies holds the ascending rows that the tables have reported as copies.
 	copies []uint32
@@ -66,10 +66,8 @@ type tableTask struct {
 	task       *worker.Task
 	parameters *tableParameters
 	config     Config
-	// sources has the task's sections and then its records. sourceIndexes and refs are parallel to it.
-	sources       []plan.Source
-	sourceIndexes []uint32
-	refs          [][]block.Ref
+	// refs is parallel to the sections.
+	refs [][]block.Ref
 	// filtersByLevel means that the aggregate may reject one copy of an entry and accept another.
 	filtersByLevel bool
 
@@ -96,8 +94,9 @@ func runTableTask(ctx context.Context, task *worker.Task, parameters *tableParam
 }
 
 func (t *tableTask) computeResult(ctx context.Context) (result tableResult, err error) {
-	if err := t.numberSources(); err != nil {
-		return result, err
+	if sourceCount := len(t.task.Sections) + len(t.task.Records); sourceCount != len(t.parameters.SourceIndexes) {
+		return result, status.Errorf(status.InvalidArgument, "a task of %d sources has %d source indexes",
+			sourceCount, len(t.parameters.SourceIndexes))
 	}
 	total, options, err := t.newAggregate(ctx)
 	if err != nil {
@@ -119,25 +118,6 @@ func (t *tableTask) computeResult(ctx context.Context) (result tableResult, err 
 		result.Duplicates, err = t.aggregateCopies(ctx, int64(len(result.Partial)))
 	}
 	return result, err
-}
-
-// numberSources gives each source the index that it has in every other attempt, whichever sources that attempt has.
-func (t *tableTask) numberSources() error {
-	for _, section := range t.task.Sections {
-		t.sources = append(t.sources, plan.Source{Section: section})
-	}
-	for index := range t.task.Records {
-		t.sources = append(t.sources, plan.Source{Record: &t.task.Records[index]})
-	}
-	if len(t.sources) != len(t.parameters.SourceIndexes) {
-		return status.Errorf(status.InvalidArgument, "a task of %d sources has %d source indexes", len(t.sources), len(t.parameters.SourceIndexes))
-	}
-	sorted := slices.SortedFunc(slices.Values(t.sources), compareSources)
-	for _, source := range t.sources {
-		rank, _ := slices.BinarySearchFunc(sorted, source, compareSources)
-		t.sourceIndexes = append(t.sourceIndexes, uint32(t.parameters.SourceIndexes[rank]))
-	}
-	return nil
 }
 
 func (t *tableTask) newAggregate(ctx context.Context) (aggregate RowAggregate, options block.ScanOptions, err error) {
@@ -216,7 +196,7 @@ func (t *tableTask) addPendingRows(ctx context.Context, visited sentBlock, rows 
 	for _, span := range rows.Spans {
 		for row := span.From; row < span.To; row++ {
 			t.pending = append(t.pending, table.Row{Second: table.GetSecond(rows.Timestamps[row]), Digest: digests[row], Level: model.Level(rows.Levels[row])})
-			t.pendingSources = append(t.pendingSources, t.sourceIndexes[visited.source])
+			t.pendingSources = append(t.pendingSources, uint32(t.parameters.SourceIndexes[visited.source]))
 			t.pendingPositions = append(t.pendingPositions, rowPosition{uint32(len(t.blocks)), row})
 		}
 	}
@@ -260,7 +240,7 @@ func (t *tableTask) sendPendingRows(ctx context.Context) error {
 
 // aggregateCopies is the second scan. The task holds a result of resultBytes already.
 func (t *tableTask) aggregateCopies(ctx context.Context, resultBytes int64) ([]byte, error) {
-	copiesByBlock, hasCopies := map[worker.BlockID][]uint32{}, make([]bool, len(t.sources))
+	copiesByBlock, hasCopies := map[worker.BlockID][]uint32{}, make([]bool, len(t.parameters.SourceIndexes))
 	for _, sent := range t.blocks {
 		if len(sent.copies) > 0 {
 			copiesByBlock[sent.id], hasCopies[sent.source] = sent.copies, true

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -231,7 +232,8 @@ func encodeSources(sources []Source, indexes []int) (encoded wire.Sources, sentI
 			sentIndexes = append(sentIndexes, index)
 		}
 	}
-	for partition, grouped := range byPartition {
+	for _, partition := range slices.Sorted(maps.Keys(byPartition)) {
+		grouped := byPartition[partition]
 		var writer quorum.RecordListWriter
 		for _, index := range grouped {
 			writer.Add(sources[index].Record)

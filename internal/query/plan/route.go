@@ -116,6 +116,9 @@ func (q *Query) newRouter() *router {
 	}
 }
 
+// CountWorkers returns the number of nodes among which the tenant's objects are divided.
+func (q *Query) CountWorkers() int { return len(q.newRouter().workers().Nodes) }
+
 // getPeer returns the process that answers listings for node id. If another one has taken over this node's ID, that is
 // the other one.
 func (r *router) getPeer(id model.NodeID) (_ model.Peer, isListed bool) {
@@ -154,7 +157,7 @@ func (r *router) excludeIfUnreachable(id model.NodeID) bool {
 }
 
 // routeSources returns the node of each of the indexed sources. With a key, they all go to the worker for that key.
-func (r *router) routeSources(sources []Source, indexes []int, key *uint64) map[model.NodeID][]int {
+func (r *router) routeSources(sources []Source, indexes []int, key *uint64, placementKeys []uint64) map[model.NodeID][]int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if key != nil {
@@ -162,7 +165,9 @@ func (r *router) routeSources(sources []Source, indexes []int, key *uint64) map[
 	}
 	nodes, weights := make([]model.NodeID, len(indexes)), map[model.NodeID]int64{}
 	for position, index := range indexes {
-		if section := sources[index].Section; section != nil {
+		if placementKeys != nil {
+			nodes[position] = r.chooseNode(nil, &placementKeys[index])
+		} else if section := sources[index].Section; section != nil {
 			nodes[position] = r.chooseSectionNode(section)
 			if section.Object == nil {
 				weights[nodes[position]] += section.Summary.RawBytes
@@ -170,8 +175,13 @@ func (r *router) routeSources(sources []Source, indexes []int, key *uint64) map[
 		}
 	}
 	routes, holderChoices := map[model.NodeID][]int{}, map[holderSet]model.NodeID{}
+	// A listing has runs of about a thousand records with the same holders.
+	var previous *quorum.ListedRecord
 	for position, index := range indexes {
-		if record := sources[index].Record; record != nil {
+		record := sources[index].Record
+		if record != nil && previous != nil && record.Partition == previous.Partition && slices.Equal(record.Holders, previous.Holders) {
+			nodes[position] = nodes[position-1]
+		} else if record != nil {
 			set := holderSet{partition: record.Partition}
 			copy(set.holders[:], record.Holders)
 			if holderChoices[set] == "" {
@@ -179,7 +189,7 @@ func (r *router) routeSources(sources []Source, indexes []int, key *uint64) map[
 			}
 			nodes[position] = holderChoices[set]
 		}
-		routes[nodes[position]] = append(routes[nodes[position]], index)
+		routes[nodes[position]], previous = append(routes[nodes[position]], index), record
 	}
 	return routes
 }

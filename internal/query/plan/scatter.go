@@ -39,10 +39,12 @@ type Job[Parameters, Result any] struct {
 	TimeRange *model.TimeRange
 	// Key, if not nil, keeps Sources, which must be sections, in one batch for the worker of that placement key.
 	Key *uint64
+	// PlacementKeys, if not nil, replaces the placement key of each of Sources, which must be objects of the manifest.
+	PlacementKeys []uint64
 	// InlineRange, if not nil, contains the timestamps of stored entries in the parameters, so that the task gets their deletions.
 	InlineRange *model.TimeRange
 	// Prepare returns the parameters of a batch, or nil if it is not needed any more. batchCount is the number of batches that
-	// start at once. Task.Sections has the order of indexes.
+	// start at once. Task.Sections has the order of indexes, and so has Task.Records if that is the order of their partitions.
 	Prepare func(indexes []int, batchCount int) *Parameters
 	// Collect receives the result for the indexed sources, which are in the order of Task.Sections and then of Task.Records,
 	// without the missing records. No source is in two calls.
@@ -121,7 +123,7 @@ func runQueues(ctx context.Context, queues [][]batch, run func(context.Context, 
 // planQueues returns a queue of batches for each core that the indexed sources use. A worker is assumed to have as many
 // cores as this node.
 func (s *scatter[Parameters, Result]) planQueues(indexes []int) (queues [][]batch) {
-	for node, routed := range s.router.routeSources(s.job.Sources, indexes, s.job.Key) {
+	for node, routed := range s.router.routeSources(s.job.Sources, indexes, s.job.Key, s.job.PlacementKeys) {
 		if s.job.Key != nil {
 			return [][]batch{{{node, routed}}}
 		}
