@@ -82,17 +82,17 @@ func (c *incident) drawLine(random *rand.Rand, hasID func(workload.Line) bool) w
 	}
 }
 
-// measureSearches runs each kind of search on one bursting service. No search takes a result from an earlier one.
+// measureSearches runs each kind of search on one bursting service. Only a refresh takes a result from an earlier one.
 func (c *incident) measureSearches(b *testing.B) {
 	random, searchCount := rand.New(rand.NewPCG(1, 1)), 0
 	selector := fmt.Sprintf(`{service_name=%q} `, c.load.GetLabels(c.lines[0]).Get(model.ServiceNameLabel))
 	search := func(filter workload.Filter) wire.Statistics {
 		return mustSucceed(c.queriers[0].Logs.QueryLogs(b.Context(), newLogRequest(selector+filter.LogQL, logs.Backward, 1000))).Statistics
 	}
-	count := func(filter workload.Filter) wire.Statistics {
+	count := func(filter workload.Filter, isFirst bool) wire.Statistics {
 		request := newInstantRequest(`sum by (detected_level) (count_over_time(` + selector + filter.LogQL + `[10s]))`)
 		start := testStart + random.Int64N(10e9)
-		request.Steps, request.SkipsCachedResults = logql.Steps{Start: start, End: start + int64(incidentDuration), Step: 10e9}, filter.LogQL != ""
+		request.Steps, request.SkipsCachedResults = logql.Steps{Start: start, End: start + int64(incidentDuration), Step: 10e9}, isFirst
 		return mustSucceed(c.queriers[0].Metrics.QueryMetric(b.Context(), request)).Statistics
 	}
 	measure := func(name string, run func() wire.Statistics) {
@@ -115,8 +115,12 @@ func (c *incident) measureSearches(b *testing.B) {
 	measure("trace", func() wire.Statistics {
 		return search(workload.NewTraceFilter(c.drawLine(random, workload.Line.HasTraceID)))
 	})
-	measure("histogram", func() wire.Statistics { return count(workload.Filter{}) })
-	measure("filter", func() wire.Statistics { return count(choose(random, workload.CommonFilters...)) })
+	measure("histogram", func() wire.Statistics { return count(workload.Filter{}, false) })
+	measure("filter", func() wire.Statistics { return count(choose(random, workload.CommonFilters...), true) })
+	for _, filter := range workload.CommonFilters {
+		count(filter, true)
+	}
+	measure("filter-refresh", func() wire.Statistics { return count(choose(random, workload.CommonFilters...), false) })
 }
 
 // BenchmarkIncidentSearches searches 600,000 of 1.9 million lines. With -cpu 1, the time is the CPU time of all nodes.

@@ -13,6 +13,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
@@ -33,6 +34,8 @@ type metricWorld struct {
 	pushes    [][]model.Run
 	arrival   int64
 	retention time.Duration
+	// policy restricts the queries of checkQuery.
+	policy labelpolicy.Policy
 	// beforeRead runs once, when readsUntilHook more records have been read. The cluster's mutex guards both.
 	beforeRead     func()
 	readsUntilHook int
@@ -218,23 +221,30 @@ func (c *testCluster) uploadRun(transaction *catalog.Transaction, entries []mode
 	return objects
 }
 
+func (w *metricWorld) permitsStream(key string) bool {
+	return len(w.policy) == 0 || slices.ContainsFunc(w.policy, func(selector string) bool {
+		return mustSucceed(logql.Parse(selector)).Log.Selector().Matches(model.StreamKey(key))
+	})
+}
+
 // checkQuery compares the result of a query with that of the distinct entries, added in their order.
 func (w *metricWorld) checkQuery(t *testing.T, text string, steps logql.Steps) wire.Statistics {
 	t.Helper()
-	request := metrics.Request{Tenant: testTenant, Query: mustSucceed(logql.Parse(text)), Steps: steps}
+	restricted := mustSucceed(logql.ParseRestricted(text, mustSucceed(labelpolicy.Compile(w.policy))))
+	request, unrestricted := metrics.Request{Tenant: testTenant, Query: restricted, Steps: steps}, mustSucceed(logql.Parse(text))
 	exclusions := mustSucceed(logql.CompileDeletions(w.getDeletions(testTenant)))
 	var partials []*logql.Partial
-	for _, leaf := range request.Query.Metric.Leaves() {
+	for _, leaf := range unrestricted.Metric.Leaves() {
 		partial := leaf.NewPartial(steps, logql.Limits{})
 		for _, key := range slices.Sorted(maps.Keys(w.streams)) {
-			if slices.SortFunc(w.streams[key], compareEntries); leaf.Pipeline.Selector().Matches(model.StreamKey(key)) {
+			if slices.SortFunc(w.streams[key], compareEntries); leaf.Pipeline.Selector().Matches(model.StreamKey(key)) && w.permitsStream(key) {
 				kept := slices.DeleteFunc(slices.Clone(w.streams[key]), func(entry model.Entry) bool { return exclusions.Contains(model.StreamKey(key), &entry) })
 				mustSucceed(0, partial.Add(model.Run{Key: model.StreamKey(key), Entries: kept}))
 			}
 		}
 		partials = append(partials, partial)
 	}
-	expected := mustSucceed(request.Query.Metric.Evaluate(t.Context(), steps, partials, logql.Limits{}))
+	expected := mustSucceed(unrestricted.Metric.Evaluate(t.Context(), steps, partials, logql.Limits{}))
 	actual, err := choose(w.random, w.queriers...).Metrics.QueryMetric(t.Context(), request)
 	if err != nil || fmt.Sprint(expected) != fmt.Sprint(actual.Result) {
 		t.Fatalf("%s %+v: error %v, difference from the expected result:\n%s", text, steps, err, gocmp.Diff(expected, actual.Result))

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/block"
+	"ringlog/internal/labelpolicy"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/status"
@@ -91,8 +92,8 @@ func (o *tableOptions) countResults() map[string]int {
 	return counts
 }
 
-// The worlds have commits during counts, resends, hedged pushes, late entries, deletions, short horizons and tables without
-// memory. Calls of tables fail before or after they have run, and tasks are repeated.
+// The worlds have commits during counts, resends, hedged pushes, late entries, deletions, label policies, short horizons
+// and tables without memory. Calls of tables fail before or after they have run, and tasks are repeated.
 func TestTableCountsEachEntryOnce(t *testing.T) {
 	t.Parallel()
 	resultCounts := map[string]int{}
@@ -124,6 +125,8 @@ func TestTableCountsEachEntryOnce(t *testing.T) {
 				if w.random.IntN(15) == 0 {
 					w.deleteRandomEntries()
 				}
+				// The caches of a query without a policy must not serve one with matchers or with exclusions.
+				w.policy = []labelpolicy.Policy{nil, {`{pod=~"[02-9].*"}`}, nil, {`{pod="0"}`, `{service_name="s1", pod!="3"}`}}[len(w.pushes)%4]
 				w.checkRandomQuery(t, choose(w.random, nil, move))
 			})
 		})
