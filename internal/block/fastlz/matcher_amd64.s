@@ -66,31 +66,60 @@ loop:
 #define WINDOW    BX
 #define CANDIDATE CX
 
+#define HASH_WINDOW(lane, hash) \
+	MOVL  (matcher_windows+4*lane)(DI)(DX*4), hash \
+	MOVQ  const_backwardBytes(SI)(hash*1), hash    \
+	IMULQ BX, hash                                 \
+	SHRXQ CX, hash, hash
+
+#define EXCHANGE_WINDOW(lane, hash) \
+	MOVL matcher_table(DI)(hash*4), AX             \
+	MOVL AX, (matcher_candidates+4*lane)(DI)(DX*4) \
+	MOVL (matcher_windows+4*lane)(DI)(DX*4), AX    \
+	MOVL AX, matcher_table(DI)(hash*4)
+
+#define FOR_GROUP(APPLY) \
+	APPLY(0, R8)  \
+	APPLY(1, R9)  \
+	APPLY(2, R10) \
+	APPLY(3, R11) \
+	APPLY(4, R12) \
+	APPLY(5, R13) \
+	APPLY(6, R14) \
+	APPLY(7, R15)
+
 // func findCandidates(m *matcher, data *byte, anchorCount int)
 TEXT ·findCandidates(SB), NOSPLIT, $0-24
-	MOVQ m+0(FP), DI
-	MOVQ data+8(FP), SI
-	MOVQ anchorCount+16(FP), R8
-	MOVQ matcher_batchStart(DI), R10
-	MOVQ matcher_hashShift(DI), R11
-	MOVQ $0x9e3779b97f4a7c15, R12
-	SHLQ $(64-8*const_hashBytes), R12
-	XORL DX, DX
-	PCALIGN $64
+	MOVQ         m+0(FP), DI
+	MOVQ         data+8(FP), SI
+	MOVQ         anchorCount+16(FP), R8
+	VPBROADCASTD matcher_batchStart(DI), Z1
+	XORL         DX, DX
+
+widenAnchors:
+	VPMOVZXWD matcher_anchors(DI)(DX*2), Z0
+	VPADDD    Z1, Z0, Z0
+	VMOVDQU32 Z0, matcher_windows(DI)(DX*4)
+	ADDQ      $const_laneCount, DX
+	CMPQ      DX, R8
+	JLT       widenAnchors
+
+	// Copies of the last window complete the last group, and do not change the table.
+	VPBROADCASTD (matcher_windows-4)(DI)(R8*4), Y0
+	VMOVDQU      Y0, matcher_windows(DI)(R8*4)
+	MOVQ         matcher_hashShift(DI), CX
+	MOVQ         $0x9e3779b97f4a7c15, BX
+	SHLQ         $(64-8*const_hashBytes), BX
+	XORL         DX, DX
+	PCALIGN      $64
 
 loop:
-	MOVWLZX matcher_anchors(DI)(DX*2), WINDOW
-	ADDQ    R10, WINDOW
-	MOVQ    const_backwardBytes(SI)(WINDOW*1), AX
-	IMULQ   R12, AX
-	SHRXQ   R11, AX, AX
-	MOVL    matcher_table(DI)(AX*4), CANDIDATE
-	MOVL    WINDOW, matcher_table(DI)(AX*4)
-	MOVL    WINDOW, matcher_windows(DI)(DX*4)
-	MOVL    CANDIDATE, matcher_candidates(DI)(DX*4)
-	INCQ    DX
-	CMPQ    DX, R8
-	JNE     loop
+	FOR_GROUP(HASH_WINDOW)
+	FOR_GROUP(EXCHANGE_WINDOW)
+	ADDQ $8, DX
+	CMPQ DX, anchorCount+16(FP)
+	JLT  loop
+	VZEROUPPER
 	RET
 
 // func compareWindows(m *matcher, data *byte, anchorCount, lastWindow int)
