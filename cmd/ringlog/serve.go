@@ -122,6 +122,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.MinPartitionsForTasks, "experimental-partition-tasks", 0,
 		"let replicas list and search the records of tenants with at least this many `partitions`; 0 for none")
 	flags.BoolVar(&config.UsesSlices, "experimental-slices", false, "let each replica encode the records of large tenants itself; not ready for production")
+	flags.BoolVar(&config.AppendsPromptly, "prompt-appends", false,
+		"replicate each larger push at once, which saves about 10 ms and costs more CPU time on a busy node")
 	flags.DurationVar(&config.CompactionInterval, "compaction-interval", compactor.DefaultCompactionInterval, "mean time between passes of compaction and retention; the other maintenance timers are multiples of it")
 	flags.DurationVar(&config.DeletionDelay, "deletion-delay", compactor.DefaultDeletionDelay, "how long replaced objects stay readable, which spares running queries a replan")
 	flags.IntVar(&config.Controller.ExpectedNodeCount, "expected-nodes", 0, "number of nodes for which a new cluster's first ring waits")

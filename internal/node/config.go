@@ -63,6 +63,8 @@ type Config struct {
 	// coordinator then handles no record. It is off because counts and objects still need their listings, and because the tasks
 	// have not run at the production load. Turn it on if that run shows a gain. See journal/decisions/partition-tasks.md.
 	MinPartitionsForTasks int
+	// AppendsPromptly keeps the records of larger pushes from waiting up to 20 ms for each other on a busy node.
+	AppendsPromptly bool
 	// CompactionInterval takes its default if it is 0. DeletionDelay is how long replaced objects stay in the bucket.
 	CompactionInterval, DeletionDelay time.Duration
 	// Controller applies while this node changes the ring. Zero fields take defaults.

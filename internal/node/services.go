@@ -290,6 +290,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		ResolveArrival:      s.firstArrivals.ResolveArrival,
 		CheckOwnerUnchanged: s.tenants.CheckOwnerUnchanged, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
+		AlignsAppends:           !n.config.AppendsPromptly,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	if s.disk != nil {

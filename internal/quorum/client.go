@@ -169,7 +169,7 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	if record.IsAboveBaseline {
 		method = transport.MethodAppendExcess
 	}
-	method = method.WithBatching(record.Batching != NotBatched)
+	method.Linger = record.Batching.GetLinger()
 	machine := newAppendQuorum(&p)
 	if c.environment.Now().Before(state.deferralExpiry) && !slices.Contains(p.Lost[:], true) {
 		machine.deferredRank = state.deferredRank

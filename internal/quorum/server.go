@@ -56,7 +56,7 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 		return
 	}
 	batching := Batching(request[batchingOffset])
-	header.IsBatched = batching != NotBatched
+	header.SyncDelayMilliseconds = batching.getSyncDelayMilliseconds()
 	writerVersion := binary.LittleEndian.Uint64(request)
 	target, lock, ringVersion := s.FindReplica(partition)
 	if writerVersion > ringVersion {

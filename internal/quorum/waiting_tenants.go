@@ -6,24 +6,6 @@ import (
 	"time"
 )
 
-// BatchInterval is the longest time for which a node holds a push. Intervals are numbered from the Unix epoch.
-const BatchInterval = 60 * time.Millisecond
-
-// MaxReactionTime is how long after the release of one push the next can arrive, and count as a reaction to its reply.
-const MaxReactionTime = BatchInterval * 2 / 3
-
-// Batching says whether a push was held until the end of a BatchInterval. Its records may then wait briefly for others, with
-// which they share a socket write and a sync.
-type Batching uint8
-
-// NotBatched is the Batching of a push that was not held.
-const NotBatched Batching = 0
-
-// NewBatching returns the Batching of a held push that arrived elapsed after the start of its interval.
-func NewBatching(elapsed time.Duration) Batching { return Batching(1 + elapsed/time.Millisecond) }
-
-func (b Batching) getElapsed() time.Duration { return time.Duration(b-1) * time.Millisecond }
-
 const (
 	// minEarlyBatches consecutive batches with only early pushes of a tenant show that its clients wait. Independent pushes
 	// cause that in at most 2% of the intervals.
@@ -67,7 +49,7 @@ func (w *WaitingTenants) ObserveRecord(now time.Time, tenant string, batching Ba
 	}
 	sequence := w.current[tenant]
 	if sequence == nil {
-		if sequence = w.previous[tenant]; sequence == nil && batching == NotBatched {
+		if sequence = w.previous[tenant]; sequence == nil && !batching.IsHeld() {
 			return false
 		} else if sequence == nil {
 			sequence = new(recordSequence)
@@ -80,7 +62,7 @@ func (w *WaitingTenants) ObserveRecord(now time.Time, tenant string, batching Ba
 
 func (s *recordSequence) addRecord(now time.Time, batching Batching) {
 	maxGap, pause := MaxReactionTime, now.Sub(s.lastTime)
-	if batching != NotBatched {
+	if batching.IsHeld() {
 		// Each writer holds one more push, whose response tells it the result.
 		maxGap += BatchInterval
 		pause -= BatchInterval - batching.getElapsed()

@@ -17,8 +17,8 @@ type Header struct {
 	// RawBytes counts lines, structured metadata and an allowance for long stream keys. It serves only to size work.
 	// Size is the length of the payload.
 	EntryCount, RawBytes, Size uint32
-	// IsBatched lets the record wait briefly for others to share its sync. It comes from the writer, and is not stored.
-	IsBatched bool `cbor:"-"`
+	// SyncDelayMilliseconds is how long the record may wait for others to share its sync. It is not stored.
+	SyncDelayMilliseconds uint8 `cbor:"-"`
 }
 
 // HeaderFixedBytes is the encoded length of a Header without the tenant ID.

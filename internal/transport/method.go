@@ -45,17 +45,6 @@ type Method struct {
 	Linger time.Duration
 }
 
-// batchLinger is about the time in which a node decodes a batch of pushes.
-const batchLinger = 2 * time.Millisecond
-
-// WithBatching returns m with a Linger if isBatched, which means that the caller expects more requests at once.
-func (m Method) WithBatching(isBatched bool) Method {
-	if isBatched {
-		m.Linger = batchLinger
-	}
-	return m
-}
-
 // MaxMessageBytes is the size limit of a request or a response.
 const MaxMessageBytes = 128 << 20
 

@@ -40,8 +40,12 @@ func isSmallPush(request *Request) bool {
 // request.Body nor charges the tenant.
 func (d *Distributor) WaitForBatch(request *Request, connection *Connection) (batching quorum.Batching, end func()) {
 	source := pushSource{d.getTenant(request.Tenant), connection}
-	if batching = d.batcher.begin(d.config.Clock.Now(), source, isSmallPush(request)); batching != quorum.NotBatched {
+	batching = d.batcher.begin(d.config.Clock.Now(), source, isSmallPush(request))
+	switch {
+	case batching.IsHeld():
 		d.metrics.batchedPushes.Inc()
+	case batching == quorum.Aligned && !d.mayAlign(request):
+		batching = quorum.NotBatched
 	}
 	return batching, func() { d.batcher.end(source, batching) }
 }
@@ -80,18 +84,23 @@ type pushBatch struct {
 	released  chan struct{}
 }
 
-// begin registers a push from source. If the push joins a batch, begin returns once that is released. The caller must call end.
+// begin registers a push from source. If the push joins a batch, begin returns once that is released. For a
+// larger push that may be delayed, it returns quorum.Aligned at once. The caller must call end.
 func (b *batcher) begin(now time.Time, source pushSource, isSmall bool) quorum.Batching {
 	var batch *pushBatch
 	interval, elapsed := uint64(now.UnixNano())/uint64(batchInterval), time.Duration(uint64(now.UnixNano())%uint64(batchInterval))
 	b.mutex.Lock()
 	quietTime := b.arrivals.addPush(time.Now())
 	isSequential := source.connection != nil && source.connection.beginPush(source.tenant, elapsed, quietTime)
-	if isSmall && !isSequential && !source.tenant.isWaiting.Load() {
+	mayWait := !isSequential && !source.tenant.isWaiting.Load()
+	if isSmall && mayWait {
 		batch = b.joinBatch(interval, elapsed)
 	}
 	b.activeCount++
 	b.mutex.Unlock()
+	if !isSmall && mayWait {
+		return quorum.Aligned
+	}
 	if batch == nil {
 		return quorum.NotBatched
 	}
@@ -107,7 +116,7 @@ func (b *batcher) end(source pushSource, batching quorum.Batching) {
 		source.connection.endTime = now
 	}
 	b.activeCount--
-	if batching != quorum.NotBatched {
+	if batching.IsHeld() {
 		b.releasedCount--
 		b.releasedEndTime = now
 	}

@@ -73,6 +73,8 @@ type Config struct {
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
 	PartitionBytesPerSecond int64
+	// AlignsAppends lets the records of concurrent pushes wait for each other; see aligner.
+	AlignsAppends bool
 	// Scheduler and Memory may be nil.
 	Scheduler  *sched.Scheduler
 	Memory     *memory.Manager
@@ -87,6 +89,7 @@ type Distributor struct {
 	burstWindow, baselineWindow, arrivalWindow *admission.Window
 	batcher                                    batcher
 	backpressure                               admission.Backpressure
+	aligner                                    aligner
 	// retries schedules the pushes that get errOverloaded.
 	retries       admission.RetrySchedule
 	runningPushes runningPushes

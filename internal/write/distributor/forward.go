@@ -95,7 +95,7 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 			method.Class = transport.ClassExcess
 		}
 		prefix = binary.LittleEndian.AppendUint16(prefix, uint16(len(header)))
-		payload, err = d.config.Client.Call(ctx, nextHop, method.WithBatching(j.batching != quorum.NotBatched), prefix, header, j.request.Body)
+		payload, err = d.config.Client.Call(ctx, nextHop, withLinger(method, j.batching), prefix, header, j.request.Body)
 	}
 	if err == nil {
 		err = transport.Unmarshal(payload, &response)
@@ -119,6 +119,14 @@ func (d *Distributor) callDistributor(ctx context.Context, nextHop, target model
 		})
 	}
 	return response
+}
+
+// withLinger lets a held push share a socket write with the others of its batch.
+func withLinger(method transport.Method, batching quorum.Batching) transport.Method {
+	if batching.IsHeld() {
+		method.Linger = batching.GetLinger()
+	}
+	return method
 }
 
 // getForwardedReport keeps a distributor that has had no traffic of a refused tenant from returning a full allowance.

@@ -54,6 +54,7 @@ type metrics struct {
 	windows                                         map[bool]windowMetrics
 	bytes                                           [outcomeCount]prometheus.Counter
 	acceptedEntries, rejectedEntries, batchedPushes prometheus.Counter
+	alignedPushes                                   prometheus.Counter
 	forwards, hedges, reroutedRecords, spreadRuns   prometheus.Counter
 	renewals, refusals                              *prometheus.CounterVec
 }
@@ -99,6 +100,7 @@ func newMetrics(d *Distributor) metrics {
 		acceptedEntries: entries.WithLabelValues(outcomeNames[outcomeAccepted]),
 		rejectedEntries: entries.WithLabelValues(outcomeNames[outcomeInvalid]),
 		batchedPushes:   newCounter("batched_pushes_total", "Small pushes that were held, to share messages and syncs."),
+		alignedPushes:   newCounter("aligned_pushes_total", "Larger pushes whose records waited for others, to share messages and syncs."),
 		forwards:        newCounter("forwarded_pushes_total", "Pushes sent on to another node."),
 		hedges:          newCounter("hedged_pushes_total", "Forwarded pushes that this node also processed, because the other node failed or was late."),
 		reroutedRecords: newCounter("rerouted_records_total", "Attempts to append a record that failed, were canceled or met a ring change."),

@@ -40,6 +40,7 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	}
 	defer encoded.release()
 
+	d.waitToAppend(j, encoded.records)
 	if err := d.appendRecords(ctx, encoded.records); err != nil {
 		d.countBytes(j, outcomeFailed, j.admittedBytes)
 		d.refund(j)
@@ -131,7 +132,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	isLarge, isSheddable := j.state.classifySize(time.Now()), d.isSheddable(j)
 	for index := range records {
 		records[index].IsLargeTenant = isLarge
-		records[index].Batching, records[index].IsTenantWaiting = j.batching, &j.state.isWaiting
+		records[index].IsTenantWaiting = &j.state.isWaiting
 		records[index].IsAboveBaseline, records[index].isSheddable = isAboveBaseline, isSheddable
 		recordBytes += int64(cap(records[index].Payload))
 	}

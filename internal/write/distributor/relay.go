@@ -13,7 +13,6 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
-	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
@@ -139,7 +138,7 @@ func (d *Distributor) serveRelay(ctx context.Context, request []byte) ([]byte, e
 	if !isGranted {
 		return transport.Marshal(forwardResponse{IsDeclined: true, Code: status.Unavailable, Message: "the relay has no memory"})
 	}
-	return d.config.Client.Call(ctx, target, transport.MethodForwardPush.WithBatching(header.Batching != quorum.NotBatched), message)
+	return d.config.Client.Call(ctx, target, withLinger(transport.MethodForwardPush, header.Batching), message)
 }
 
 func (d *Distributor) selectRelayTarget(tenant string, requestedID model.NodeID) (target model.Peer, isRemote bool) {

@@ -21,8 +21,6 @@ import (
 var _ replica.Environment = (*partition)(nil)
 
 const (
-	// batchSyncDelay is about the time in which the batches of all nodes reach a replica.
-	batchSyncDelay = 8 * time.Millisecond
 	summaryTimeout = 2 * time.Second
 	fetchTimeout   = 10 * time.Second
 	diskTimeout    = time.Minute
@@ -77,10 +75,7 @@ func (p *partition) AppendRecord(header replica.Header, payload []byte, done fun
 	p.keyBuffer = quorum.AppendRecordKey(p.keyBuffer[:0], p.members.ID, &header)
 	progress := &i.config.Disk.walProgress
 	progress.startedCount.Add(1)
-	var syncDelay time.Duration
-	if header.IsBatched {
-		syncDelay = batchSyncDelay
-	}
+	syncDelay := time.Duration(header.SyncDelayMilliseconds) * time.Millisecond
 	err := i.log.AppendWithDelay(p.keyBuffer, payload, syncDelay, func(location wal.Location, err error) {
 		progress.finishedCount.Add(1)
 		i.capacity.dequeue(&header)
