@@ -89,7 +89,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a partition are spread over zones (required unless --rpc-addr is on loopback)")
 	flags.TextVar(&config.Roles, "roles", ring.AllRoles, "`roles` of the node: all, or a list of distributor, ingester, querier and compactor")
 	flags.StringVar(&config.DataDirectory, "data-dir", "./data/node", "directory for the write-ahead log and the disk cache")
-	flags.StringVar(&config.BucketURL, "bucket", "", "`URL` of the bucket: s3://NAME[/PREFIX]?endpoint=URL[&region=REGION][&instance_metadata=true]")
+	flags.StringVar(&config.BucketURL, "bucket", "", "`URL` of the bucket: s3://NAME[/PREFIX]?endpoint=URL, gs://NAME[/PREFIX] or azblob://CONTAINER[/PREFIX]?endpoint=URL")
 	flags.StringVar(&config.BucketCredentialsFile, "bucket-credentials-file", "", "file in the format of ~/.aws/credentials")
 	flags.StringVar(&config.LimitsFile, "config", "", "YAML file with tenant limits")
 	flags.StringVar(&config.HTTPAddress, "http-addr", "127.0.0.1:3100", "address of the HTTP API")

@@ -1,5 +1,5 @@
-// Package bucket is the interface to the object store, and its implementation on S3. Package buckettest
-// has one in memory.
+// Package bucket is the interface to the object store, and its implementation on S3. The packages gcs and azure have the
+// drivers of other stores, and package buckettest has a bucket in memory.
 package bucket
 
 import (

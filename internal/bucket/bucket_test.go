@@ -22,7 +22,10 @@ import (
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bench/objstore/objstoretest"
 	"ringlog/internal/bucket"
+	_ "ringlog/internal/bucket/azure"
 	"ringlog/internal/bucket/buckettest"
+	_ "ringlog/internal/bucket/gcs"
+	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
@@ -80,7 +83,19 @@ func requireListing(t *testing.T, client bucket.Bucket, prefix string, expected 
 	}
 }
 
+// openServer returns an empty bucket on the external server, or else on a simulated store.
+func openServer(t *testing.T) *bucket.Client {
+	if prefixURL := clustertest.NewPrefixURL(); prefixURL != "" {
+		return require.Value(bucket.Open(bucket.Config{URL: prefixURL}))
+	}
+	return startStores(t, 1).openBucket(t)
+}
+
 func runOnEachImplementation(t *testing.T, test func(*testing.T, bucket.Bucket)) {
+	if os.Getenv(clustertest.BucketURLVariable) != "" {
+		t.Run("external", func(t *testing.T) { test(t, openServer(t)) })
+		return
+	}
 	t.Run("memory", func(t *testing.T) { test(t, buckettest.NewMemory()) })
 	t.Run("s3", func(t *testing.T) { test(t, startStores(t, 1).openBucket(t)) })
 	t.Run("sharded", func(t *testing.T) { test(t, startStores(t, 3).openBucket(t)) })
@@ -159,6 +174,27 @@ func TestKeysAreOpaque(t *testing.T) {
 	})
 }
 
+func TestKeysThatDifferInADotAreDistinct(t *testing.T) {
+	keys := []string{"t/a", "t/a-/k", "t/a.", "t/a.-", "t/a../k", "t/a./k", "t/a._/k", "t/a/k"}
+	runOnEachImplementation(t, func(t *testing.T, client bucket.Bucket) {
+		for _, key := range keys {
+			require.NoError(t, client.Put(t.Context(), key, []byte(key)))
+		}
+		for _, key := range keys {
+			requireContent(t, client, key, key)
+		}
+		requireListing(t, client, "t/", keys)
+		requireListing(t, client, "t/a.", keys[2:7])
+	})
+}
+
+func TestServerPassesTheVerification(t *testing.T) {
+	client := openServer(t)
+	require.NoError(t, client.Verify(t.Context()))
+	_, err := client.ReadClock(t.Context(), 0)
+	require.NoError(t, err)
+}
+
 func TestListOmitsDirectoryMarkers(t *testing.T) {
 	client := startStores(t, 1).openBucket(t)
 	for _, key := range []string{"ring/", "ring/nodes/", "ring/nodes/a", "ring/nodes_$folder$"} {
@@ -170,7 +206,7 @@ func TestListOmitsDirectoryMarkers(t *testing.T) {
 
 func TestListSpansPages(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	client := startStores(t, 1).openBucket(t)
+	client := openServer(t)
 	keys := make([]string, 1100)
 	var group sync.WaitGroup
 	for worker := range 20 {
@@ -292,7 +328,8 @@ func TestVerifyAcceptsAStoreWhoseRaceNoProbeOverlaps(t *testing.T) {
 }
 
 func TestOpenNamesTheCauseOfBadConfiguration(t *testing.T) {
-	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_PROFILE"} {
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_PROFILE", "GOOGLE_APPLICATION_CREDENTIALS",
+		"AZURE_STORAGE_KEY", "AZURE_FEDERATED_TOKEN_FILE", "AZURE_CLIENT_SECRET", "AZURE_CLIENT_CERTIFICATE_PATH"} {
 		t.Setenv(name, "")
 	}
 	for _, name := range []string{"AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"} {
@@ -301,11 +338,17 @@ func TestOpenNamesTheCauseOfBadConfiguration(t *testing.T) {
 	for url, expected := range map[string]string{
 		"/var/logs": "s3://NAME[/PREFIX]?endpoint=URL",
 		"s3://logs/a/../b?endpoint=http://localhost:1": "bucket prefix",
-		"s3://logs":                             "no endpoint",
-		"s3://logs?endpoint=localhost:1":        "http[s]://HOST",
-		"s3://logs?endpiont=http://localhost:1": "unknown parameter",
-		"s3://l?endpoint=http://localhost:1":    "bucket name",
-		"s3://logs?endpoint=http://localhost:1": "no bucket credentials",
+		"s3://logs":                                              "no endpoint",
+		"s3://logs?endpoint=localhost:1":                         "http[s]://HOST",
+		"s3://logs?endpiont=http://localhost:1":                  "unknown parameter",
+		"s3://l?endpoint=http://localhost:1":                     "bucket name",
+		"s3://logs?endpoint=http://localhost:1":                  "no bucket credentials",
+		"s3://logs?endpoint=http://localhost:1&sse=yes":          "sse is",
+		"s3://logs?endpoint=http://localhost:1&sse_kms_key_id=k": "needs sse=aws:kms",
+		"gs://logs":          "GOOGLE_APPLICATION_CREDENTIALS",
+		"gs://logs?region=a": "unknown parameter",
+		"azblob://logs":      "https://ACCOUNT.blob.core.windows.net",
+		"azblob://logs?endpoint=http://localhost:1/account": "AZURE_STORAGE_KEY",
 	} {
 		if _, err := bucket.Open(bucket.Config{URL: url}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: expected an error with %q, actual %v", url, expected, err)

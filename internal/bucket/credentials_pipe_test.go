@@ -18,7 +18,7 @@ func TestCredentialsFileThatIsAPipeIsRefused(t *testing.T) {
 	if err := errors.Join(err, writer.Close()); err != nil {
 		t.Fatal(err)
 	}
-	_, err = selectCredentials(Config{CredentialsFile: fmt.Sprintf("/dev/fd/%d", reader.Fd())}, false)
+	_, err = Open(Config{URL: "s3://logs?endpoint=http://localhost:1", CredentialsFile: fmt.Sprintf("/dev/fd/%d", reader.Fd())})
 	if err == nil || !strings.Contains(err.Error(), "is a pipe") {
 		t.Errorf("expected an error that names the pipe, actual %v", err)
 	}

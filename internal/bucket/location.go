@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -21,6 +22,8 @@ const StoreIDHeader = "X-Ringlog-Store-Id"
 
 // Location says where a bucket is. Unlike the objects, it does not travel with a copy.
 type Location struct {
+	// Scheme is empty for S3.
+	Scheme string `json:"scheme,omitempty"`
 	// Path is NAME or NAME/PREFIX.
 	Path      string   `json:"path"`
 	Endpoints []string `json:"endpoints"`
@@ -34,11 +37,14 @@ func (l Location) String() string {
 	for index, endpoint := range l.Endpoints {
 		endpoints[index] = strings.ReplaceAll(endpoint, "%", "%25")
 	}
-	return FormatURL((&url.URL{Path: l.Path}).EscapedPath(), endpoints...)
+	return formatURL(cmp.Or(l.Scheme, s3Scheme), (&url.URL{Path: l.Path}).EscapedPath(), endpoints)
 }
 
 func (u bucketURL) getLocation() Location {
 	location := Location{Path: strings.TrimSuffix(u.name+"/"+u.prefix, "/")}
+	if u.scheme != s3Scheme {
+		location.Scheme = u.scheme
+	}
 	for _, endpoint := range u.endpoints {
 		location.Endpoints = append(location.Endpoints, endpoint.String())
 	}
@@ -127,7 +133,7 @@ func (c *Client) runOnShards(run func(shard Bucket) error) error {
 
 // HasProbeAt reports whether the bucket with the same name and prefix at endpoint has the object of WithProbe.
 func (c *Client) HasProbeAt(ctx context.Context, endpoint, probeName string) (bool, error) {
-	address, err := parseEndpoint(endpoint)
+	address, err := parseEndpoint(c.url.scheme, endpoint)
 	if err != nil {
 		return false, err
 	}
@@ -138,14 +144,17 @@ func (c *Client) HasProbeAt(ctx context.Context, endpoint, probeName string) (bo
 	return hasObject(ctx, other, probeKeyPrefix+probeName)
 }
 
-// OpenLocation returns a client of the bucket at location, with the credentials of c.
+// OpenLocation returns a client of the bucket at location, with the credentials of c, or else ErrNoCredentials.
 func (c *Client) OpenLocation(location Location) (*Client, error) {
 	parsedURL, err := parseBucketURL(location.String())
 	if err != nil {
 		return nil, err
 	}
+	if parsedURL.scheme != c.url.scheme {
+		return nil, fmt.Errorf("%s: %w", location, ErrNoCredentials)
+	}
 	parsedURL.region = cmp.Or(getEndpointRegion(parsedURL.endpoints[0]), c.url.region)
-	return newClient(parsedURL, c.credentials, Config{Now: c.now})
+	return newClient(parsedURL, c.account, Config{Now: c.now})
 }
 
 func hasObject(ctx context.Context, store Bucket, key string) (bool, error) {

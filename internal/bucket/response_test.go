@@ -19,8 +19,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
@@ -280,17 +278,4 @@ func TestClockReadingIncludesTheTimeOfAStoreThatRoundsUp(t *testing.T) {
 	if earliest, latest := reading.GetBounds(now); now.Before(earliest) || now.After(latest) {
 		t.Errorf("expected bounds around %s, actual %s and %s", now, earliest, latest)
 	}
-}
-
-// It changes variables of the library, so it must not be parallel.
-func TestMissingObjectNeedsNoRetryDelay(t *testing.T) {
-	client := startStores(t, 1).openBucket(t)
-	unit, maxDelay := minio.DefaultRetryUnit, minio.DefaultRetryCap
-	defer func() { minio.DefaultRetryUnit, minio.DefaultRetryCap = unit, maxDelay }()
-	minio.DefaultRetryUnit, minio.DefaultRetryCap = 1000*time.Hour, 1000*time.Hour
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	_, _, err := client.Get(ctx, "a", "")
-	require.ErrorIs(t, err, bucket.ErrNotFound)
-	require.ErrorIs(t, client.ReadRange(ctx, "a", 0, make([]byte, 1)), bucket.ErrNotFound)
 }

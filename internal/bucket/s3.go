@@ -3,191 +3,140 @@ package bucket
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
+	"net/url"
 	"strings"
-	"sync"
 	"sync/atomic"
 
-	"github.com/minio/minio-go/v7"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyendpoints "github.com/aws/smithy-go/endpoints"
+	"github.com/aws/smithy-go/middleware"
 )
 
 const (
-	// listPageSize is the number of objects in one page of an S3 listing.
-	listPageSize = 1000
+	// ListPageSize is the number of objects in one page of a listing.
+	ListPageSize = 1000
 	// maxListPageBytes allows for URL-encoded keys of the greatest length.
-	maxListPageBytes = listPageSize * (8 << 10)
+	maxListPageBytes = ListPageSize * (8 << 10)
 )
 
-// s3Bucket is a Bucket on one S3 endpoint.
-type s3Bucket struct {
-	core     *minio.Core
-	endpoint *endpoint
-	name     string
-	// prefix precedes every key. It is empty or ends with a slash.
-	prefix  string
-	metrics *s3Metrics
+// s3Driver is the Driver of S3.
+type s3Driver struct {
+	client *s3.Client
+	url    bucketURL
 	// verifiesCRC is set by selectChecksum.
 	verifiesCRC atomic.Bool
 }
 
-func (b *s3Bucket) Get(ctx context.Context, key string, cached ETag) (data []byte, etag ETag, err error) {
-	var options minio.GetObjectOptions
-	if cached != "" {
-		options.Set("If-None-Match", `"`+string(cached)+`"`)
+// fixedEndpoint is the URL of a bucket. It replaces the SDK's rules, which take longer than the rest of a request.
+type fixedEndpoint url.URL
+
+func (e fixedEndpoint) ResolveEndpoint(context.Context, s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
+	return smithyendpoints.Endpoint{URI: url.URL(e)}, nil
+}
+
+// newS3Driver gives the SDK no credentials, because transport signs the requests.
+func newS3Driver(parsedURL bucketURL, address *url.URL, transport *s3Transport) *s3Driver {
+	return &s3Driver{url: parsedURL, client: s3.New(s3.Options{
+		Region: parsedURL.region, EndpointResolverV2: fixedEndpoint(parsedURL.getS3Address(address)), HTTPClient: transport,
+		Credentials: aws.AnonymousCredentials{}, Retryer: aws.NopRetryer{}, ContinueHeaderThresholdBytes: -1,
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		APIOptions:                 []func(*middleware.Stack) error{v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware},
+	})}
+}
+
+func quoteETag(etag ETag) *string { return new(`"` + string(etag) + `"`) }
+
+func unquoteETag(header *string) ETag { return ETag(strings.Trim(aws.ToString(header), `"`)) }
+
+func (d *s3Driver) OpenObject(ctx context.Context, key string, options ReadOptions) (Download, error) {
+	input := s3.GetObjectInput{Bucket: &d.url.name, Key: &key}
+	if options.Length > 0 {
+		input.Range = new(options.FormatRange())
 	}
-	// The size is unknown before the response, so the timeout allows for a large object.
-	const assumedSize = 64 << 20
-	err = b.runRequest(ctx, OperationGet, key, assumedSize, func(ctx context.Context) (int, error) {
-		body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+key, options)
-		if minio.ToErrorResponse(err).StatusCode == http.StatusNotModified {
-			return 0, ErrNotModified
-		}
-		if err != nil {
-			return 0, err
-		}
-		defer body.Close()
-		if info.Size < 0 {
-			return 0, errors.New("the response has no Content-Length")
-		}
-		data, etag = make([]byte, info.Size), ETag(info.ETag)
-		return io.ReadFull(body, data)
-	})
+	if options.Cached != "" {
+		input.IfNoneMatch = quoteETag(options.Cached)
+	}
+	output, err := d.client.GetObject(ctx, &input)
 	if err != nil {
-		return nil, "", err
+		return Download{}, err
 	}
-	return data, etag, nil
+	download := Download{Body: output.Body, Size: -1, ETag: unquoteETag(output.ETag)}
+	download.MatchesChecksum = download.ETag.isDigestOf
+	if output.ContentLength != nil {
+		download.Size = *output.ContentLength
+	}
+	return download, nil
 }
 
-func (b *s3Bucket) ReadRange(ctx context.Context, key string, offset int64, dst []byte) error {
-	if len(dst) == 0 {
-		return nil
+func (d *s3Driver) newPutInput(key string, upload *Upload) *s3.PutObjectInput {
+	input := &s3.PutObjectInput{
+		Bucket: &d.url.name, Key: &key, Body: upload.NewReader(), ContentLength: new(int64(len(upload.Data))),
+		ServerSideEncryption: types.ServerSideEncryption(d.url.encryption),
 	}
-	var options minio.GetObjectOptions
-	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
-	options.Set("Range", "bytes="+byteRange)
-	return b.runRequest(ctx, OperationReadRange, key, len(dst), func(ctx context.Context) (int, error) {
-		body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+key, options)
-		if err != nil {
-			return 0, err
-		}
-		defer body.Close()
-		if info.Size != int64(len(dst)) {
-			return 0, fmt.Errorf("%w: the response to the range %s has %d bytes", ErrRejected, byteRange, info.Size)
-		}
-		return io.ReadFull(body, dst)
-	})
+	if d.url.kmsKeyID != "" {
+		input.SSEKMSKeyId = &d.url.kmsKeyID
+	}
+	if upload.IsConditional && upload.Expected == "" {
+		input.IfNoneMatch = new("*")
+	} else if upload.IsConditional {
+		input.IfMatch = quoteETag(upload.Expected)
+	}
+	return input
 }
 
-func (b *s3Bucket) Put(ctx context.Context, key string, data []byte) error {
-	if isDone, err := b.putWithCRC(ctx, key, data); isDone {
-		return err
+func (d *s3Driver) PutObject(ctx context.Context, key string, upload *Upload) (ETag, error) {
+	if etag, isDone, err := d.putWithCRC(ctx, key, upload); isDone {
+		return etag, err
 	}
-	_, err := b.uploadObject(ctx, OperationPut, key, data, computeContentMD5(data), minio.PutObjectOptions{})
+	input := d.newPutInput(key, upload)
+	input.ContentMD5 = new(computeContentMD5(upload.Data))
+	output, err := d.client.PutObject(ctx, input)
+	if err != nil {
+		return "", err
+	}
+	return unquoteETag(output.ETag), nil
+}
+
+func (d *s3Driver) ListPage(ctx context.Context, prefix string, cursor Cursor) ([]ObjectInfo, *Cursor, error) {
+	input := s3.ListObjectsV2Input{Bucket: &d.url.name, Prefix: &prefix, MaxKeys: new(int32(ListPageSize)), EncodingType: types.EncodingTypeUrl}
+	if cursor.StartAfter != "" {
+		input.StartAfter = &cursor.StartAfter
+	} else if cursor.Token != "" {
+		input.ContinuationToken = &cursor.Token
+	}
+	output, err := d.client.ListObjectsV2(ctx, &input)
+	if err != nil {
+		return nil, nil, err
+	}
+	page := make([]ObjectInfo, len(output.Contents))
+	for index, object := range output.Contents {
+		page[index] = ObjectInfo{Key: aws.ToString(object.Key), Size: aws.ToInt64(object.Size), Modified: aws.ToTime(object.LastModified)}
+		if output.EncodingType == types.EncodingTypeUrl {
+			if page[index].Key, err = url.QueryUnescape(page[index].Key); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	if !aws.ToBool(output.IsTruncated) {
+		return page, nil, nil
+	}
+	if len(page) == 0 && aws.ToString(output.NextContinuationToken) == "" {
+		return nil, nil, errors.New("a truncated page of the listing has neither a key nor a continuation token")
+	}
+	return page, &Cursor{Token: aws.ToString(output.NextContinuationToken)}, nil
+}
+
+func (d *s3Driver) DeleteObject(ctx context.Context, key string) error {
+	_, err := d.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &d.url.name, Key: &key})
 	return err
 }
 
-func (b *s3Bucket) PutIf(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
-	var options minio.PutObjectOptions
-	if expected == "" {
-		options.SetMatchETagExcept("*")
-	} else {
-		options.SetMatchETag(string(expected))
-	}
-	info, err := b.uploadObject(ctx, OperationPutIf, key, data, computeContentMD5(data), options)
-	return ETag(info.ETag), err
-}
-
-func (b *s3Bucket) uploadObject(
-	ctx context.Context, operation Operation, key string, data []byte, contentMD5 string, options minio.PutObjectOptions,
-) (info minio.UploadInfo, err error) {
-	options.DisableContentSha256 = true
-	err = b.runRequest(ctx, operation, key, len(data), func(ctx context.Context) (_ int, err error) {
-		body := &revocableReader{data: data}
-		defer body.revoke()
-		info, err = b.core.PutObject(ctx, b.name, b.prefix+key, body, int64(len(data)), contentMD5, "", options)
-		return int(info.Size), err
-	})
-	return info, err
-}
-
-// revocableReader reads data until revoke is called. net/http may go on reading a request body after the request
-// has failed, when the caller of Put is already reusing the buffer.
-type revocableReader struct {
-	mutex sync.Mutex
-	data  []byte
-}
-
-func (r *revocableReader) Read(dst []byte) (int, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.data) == 0 {
-		return 0, io.EOF
-	}
-	count := copy(dst, r.data)
-	r.data = r.data[count:]
-	return count, nil
-}
-
-func (r *revocableReader) revoke() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.data = nil
-}
-
-// List fetches one page at a time, so that a retry repeats no object and visit runs outside any timeout.
-func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInfo) error) error {
-	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true, MaxKeys: listPageSize, FetchOwner: new(false)}
-	for {
-		var page []ObjectInfo
-		err := b.runRequest(ctx, OperationList, prefix, 0, func(ctx context.Context) (int, error) {
-			page = page[:0]
-			for object := range b.core.ListObjectsIter(ctx, b.name, options) {
-				if object.Err != nil {
-					return 0, object.Err
-				}
-				if !strings.HasPrefix(object.Key, options.Prefix) {
-					return 0, fmt.Errorf("the listing has the key %q, which lacks the requested prefix", object.Key)
-				}
-				page = append(page, ObjectInfo{Key: object.Key[len(b.prefix):], Size: object.Size, Modified: object.LastModified})
-				if len(page) == listPageSize {
-					break
-				}
-			}
-			// The iterator ends without an error when ctx is done.
-			return 0, context.Cause(ctx)
-		})
-		if err != nil {
-			return err
-		}
-		for _, info := range page {
-			if isDirectoryMarker(info) {
-				continue
-			}
-			if err := visit(info); err != nil {
-				return err
-			}
-		}
-		if len(page) < listPageSize {
-			return nil
-		}
-		options.StartAfter = b.prefix + getNextPageStart(ctx, page[len(page)-1].Key)
-	}
-}
-
-// isDirectoryMarker reports whether info is an empty object that sync tools, consoles and Hadoop write for directories. That of
-// the bucket's prefix has the empty key. No key of Ringlog ends with a slash, and none of its names has a "$".
-func isDirectoryMarker(info ObjectInfo) bool {
-	return info.Size == 0 && (info.Key == "" || strings.HasSuffix(info.Key, "/") || strings.HasSuffix(info.Key, "_$folder$"))
-}
-
-func (b *s3Bucket) Delete(ctx context.Context, key string) error {
-	err := b.runRequest(ctx, OperationDelete, key, 0, func(ctx context.Context) (int, error) {
-		return 0, b.core.RemoveObject(ctx, b.name, b.prefix+key, minio.RemoveObjectOptions{})
-	})
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	}
-	return err
+// isListRequest reports whether request is that of ListPage.
+func isListRequest(request *http.Request) bool {
+	return strings.Contains(request.URL.RawQuery, "list-type=")
 }

@@ -2,65 +2,102 @@ package bucket
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
 	"os"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"ringlog/internal/redact"
 )
 
 const (
+	s3Scheme      = "s3"
 	defaultRegion = "us-east-1"
 	// maxPrefixBytes leaves room for the longest key within the 1,024 bytes that S3 allows.
 	maxPrefixBytes = 512
 )
 
+var bucketNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{1,220}[A-Za-z0-9]$`)
+
+// urlSyntax describes the bucket URLs of one scheme.
+type urlSyntax struct {
+	parameterNames []string
+	// defaultEndpoint is empty if the URL needs an endpoint, which then looks like exampleEndpoint.
+	defaultEndpoint, exampleEndpoint string
+	// allowsEndpointPath is for Azure's emulator and gateways, which have the account in the path.
+	allowsEndpointPath bool
+}
+
+var syntaxes = map[string]urlSyntax{
+	s3Scheme: {
+		parameterNames:  []string{"endpoint", "region", "instance_metadata", "sse", "sse_kms_key_id"},
+		exampleEndpoint: "https://s3.REGION.amazonaws.com",
+	},
+	"gs": {parameterNames: []string{"endpoint", "instance_metadata"}, defaultEndpoint: "https://storage.googleapis.com"},
+	"azblob": {
+		parameterNames:  []string{"endpoint", "instance_metadata"},
+		exampleEndpoint: "https://ACCOUNT.blob.core.windows.net", allowsEndpointPath: true,
+	},
+}
+
 // bucketURL is a parsed bucket URL.
 type bucketURL struct {
-	name string
+	scheme, name string
 	// prefix precedes every key. It is empty or ends with a slash.
 	prefix    string
 	region    string
 	endpoints []*url.URL
-	// allowsInstanceMetadata permits credentials from the EC2 or ECS metadata service.
+	// allowsInstanceMetadata permits credentials from the machine's metadata service.
 	allowsInstanceMetadata bool
+	// encryption and kmsKeyID are the values of S3's headers for server-side encryption, or empty.
+	encryption, kmsKeyID string
 }
 
 func parseBucketURL(text string) (bucketURL, error) {
 	parsed, err := url.Parse(text)
-	if err != nil || parsed.Scheme != "s3" || parsed.Host == "" || parsed.User != nil {
-		return bucketURL{}, fmt.Errorf("bucket URL %q does not have the form s3://NAME[/PREFIX]?endpoint=URL", redact.URL(text))
+	if err != nil || syntaxes[parsed.Scheme].parameterNames == nil || parsed.Host == "" || parsed.User != nil {
+		return bucketURL{}, fmt.Errorf("bucket URL %q does not have the form s3://NAME[/PREFIX]?endpoint=URL, gs://NAME[/PREFIX] or "+
+			"azblob://CONTAINER[/PREFIX]?endpoint=URL", redact.URL(text))
 	}
-	if err := s3utils.CheckValidBucketName(parsed.Host); err != nil {
-		return bucketURL{}, fmt.Errorf("bucket name %q: %w", parsed.Host, err)
+	if !bucketNamePattern.MatchString(parsed.Host) {
+		return bucketURL{}, fmt.Errorf("bucket name %q must have at least 3 letters, digits or inner characters of ._:-", parsed.Host)
 	}
+	syntax := syntaxes[parsed.Scheme]
 	parameters, err := url.ParseQuery(parsed.RawQuery)
 	if err != nil {
 		return bucketURL{}, fmt.Errorf("bucket URL %q: %w", redact.URL(text), err)
 	}
 	for name := range parameters {
-		if name != "endpoint" && name != "region" && name != "instance_metadata" {
-			return bucketURL{}, fmt.Errorf("bucket URL has the unknown parameter %q; "+
-				"the parameters are endpoint, region and instance_metadata", name)
+		if !slices.Contains(syntax.parameterNames, name) {
+			return bucketURL{}, fmt.Errorf("bucket URL has the unknown parameter %q; the parameters are %s", name, strings.Join(syntax.parameterNames, ", "))
 		}
 	}
-	result := bucketURL{name: parsed.Host}
+	result := bucketURL{scheme: parsed.Scheme, name: parsed.Host, encryption: parameters.Get("sse"), kmsKeyID: parameters.Get("sse_kms_key_id")}
+	if !slices.Contains([]string{"", "AES256", "aws:kms", "aws:kms:dsse"}, result.encryption) {
+		return bucketURL{}, fmt.Errorf("bucket URL parameter sse is %q; it must be AES256, aws:kms or aws:kms:dsse", result.encryption)
+	}
+	if result.kmsKeyID != "" && !strings.HasPrefix(result.encryption, "aws:kms") {
+		return bucketURL{}, errors.New("bucket URL parameter sse_kms_key_id needs sse=aws:kms or sse=aws:kms:dsse")
+	}
 	if result.prefix, err = parsePrefix(parsed.Path); err != nil {
 		return bucketURL{}, err
 	}
 	if result.allowsInstanceMetadata, err = strconv.ParseBool(cmp.Or(parameters.Get("instance_metadata"), "false")); err != nil {
 		return bucketURL{}, fmt.Errorf("bucket URL parameter instance_metadata: %w", err)
 	}
-	if len(parameters["endpoint"]) == 0 {
-		return bucketURL{}, fmt.Errorf("bucket URL %q has no endpoint parameter; for Amazon S3, add ?endpoint=https://s3.REGION.amazonaws.com", redact.URL(text))
+	if !parameters.Has("endpoint") {
+		if syntax.defaultEndpoint == "" {
+			return bucketURL{}, fmt.Errorf("bucket URL %q has no endpoint parameter, such as ?endpoint=%s", redact.URL(text), syntax.exampleEndpoint)
+		}
+		parameters.Set("endpoint", syntax.defaultEndpoint)
 	}
 	for _, endpointText := range parameters["endpoint"] {
-		endpoint, err := parseEndpoint(endpointText)
+		endpoint, err := parseEndpoint(result.scheme, endpointText)
 		if err != nil {
 			return bucketURL{}, err
 		}
@@ -70,19 +107,6 @@ func parseBucketURL(text string) (bucketURL, error) {
 	result.region = cmp.Or(parameters.Get("region"), getEndpointRegion(result.endpoints[0]),
 		os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), defaultRegion)
 	return result, nil
-}
-
-// isAccelerationEndpoint reports whether endpoint is one of Amazon S3 Transfer Acceleration, which serve every region.
-func isAccelerationEndpoint(endpoint *url.URL) bool {
-	return endpoint.Host == "s3-accelerate.amazonaws.com" || endpoint.Host == "s3-accelerate.dualstack.amazonaws.com"
-}
-
-// getEndpointRegion returns the region that an Amazon endpoint names, or "".
-func getEndpointRegion(endpoint *url.URL) string {
-	if isAccelerationEndpoint(endpoint) {
-		return ""
-	}
-	return s3utils.GetRegionFromURL(*endpoint)
 }
 
 // parsePrefix refuses the segments that a proxy or a store may normalize, which could lead outside the prefix.
@@ -97,17 +121,20 @@ func parsePrefix(path string) (string, error) {
 	return prefix + "/", nil
 }
 
-// parseEndpoint returns the endpoint in lowercase, without a path or the scheme's default port.
-func parseEndpoint(text string) (*url.URL, error) {
+// parseEndpoint returns the endpoint in lowercase, without a trailing slash or the default port.
+func parseEndpoint(bucketScheme, text string) (*url.URL, error) {
 	defaultPorts := map[string]string{"http": ":80", "https": ":443"}
 	endpoint, err := url.Parse(text)
-	if err != nil || defaultPorts[endpoint.Scheme] == "" || endpoint.Host == "" || len(endpoint.Path) > 1 {
+	if err != nil || defaultPorts[endpoint.Scheme] == "" || endpoint.Host == "" || len(endpoint.Path) > 1 && !syntaxes[bucketScheme].allowsEndpointPath {
 		return nil, fmt.Errorf("bucket endpoint %q does not have the form http[s]://HOST[:PORT]", redact.URL(text))
 	}
-	return &url.URL{Scheme: endpoint.Scheme, Host: strings.TrimSuffix(strings.ToLower(endpoint.Host), defaultPorts[endpoint.Scheme])}, nil
+	host := strings.TrimSuffix(strings.ToLower(endpoint.Host), defaultPorts[endpoint.Scheme])
+	return &url.URL{Scheme: endpoint.Scheme, Host: host, Path: strings.TrimRight(endpoint.Path, "/")}, nil
 }
 
-// FormatURL returns the URL of the bucket name, sharded over endpoints. name may end with /PREFIX.
-func FormatURL(name string, endpoints ...string) string {
-	return "s3://" + name + "?endpoint=" + strings.Join(endpoints, "&endpoint=")
+// FormatURL returns the URL of the S3 bucket name, sharded over endpoints. name may end with /PREFIX.
+func FormatURL(name string, endpoints ...string) string { return formatURL(s3Scheme, name, endpoints) }
+
+func formatURL(scheme, name string, endpoints []string) string {
+	return scheme + "://" + name + "?endpoint=" + strings.Join(endpoints, "&endpoint=")
 }

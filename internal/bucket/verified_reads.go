@@ -27,8 +27,8 @@ var (
 // 404 from one gateway, must not cause that, so each such result needs a second piece of evidence:
 //
 //   - ErrNotFound needs a listing that lacks the key.
-//   - The body of a Get needs an ETag that is its MD5, or else a second response with the same body. The ETag is no MD5 with
-//     some kinds of encryption, after a multipart upload, or if the stored bytes have decayed.
+//   - The body of a Get needs a matching checksum, or else a second response with the same body. S3's checksum is the ETag, which
+//     is no MD5 with some kinds of encryption, after a multipart upload, or if the stored bytes have decayed.
 //   - A range has no checksum in its response. Most callers verify the checksums inside it, and only fail if they do not match.
 //     The others use WithRepeatedReads.
 //
@@ -62,16 +62,27 @@ func ComputeETag(data []byte) ETag {
 	return ETag(hex.EncodeToString(digest[:]))
 }
 
+func (e ETag) isDigestOf(data []byte) bool { return ComputeETag(data) == e }
+
+func (v verifiedReads) downloadObject(ctx context.Context, key string, cached ETag) ([]byte, Download, error) {
+	if remote, isRemote := v.Bucket.(*remoteBucket); isRemote {
+		return remote.downloadObject(ctx, key, cached)
+	}
+	data, etag, err := v.Bucket.Get(ctx, key, cached)
+	return data, Download{ETag: etag, MatchesChecksum: etag.isDigestOf}, err
+}
+
 func (v verifiedReads) Get(ctx context.Context, key string, cached ETag) (data []byte, etag ETag, err error) {
 	var responses responseHashes
+	var download Download
 	err = v.readUntilVerified(ctx, OperationGet, key, func() (isVerified bool, err error) {
-		data, etag, err = v.Bucket.Get(ctx, key, cached)
-		return err == nil && (ComputeETag(data) == etag || responses.addResponse(data)), err
+		data, download, err = v.downloadObject(ctx, key, cached)
+		return err == nil && (download.MatchesChecksum(data) || responses.addResponse(data)), err
 	})
 	if err != nil {
 		return nil, "", err
 	}
-	return data, etag, nil
+	return data, download.ETag, nil
 }
 
 func (v verifiedReads) ReadRange(ctx context.Context, key string, offset int64, dst []byte) error {

@@ -1,7 +1,7 @@
 //go:build integration
 
-// Package integration holds the tests that need other programs: VictoriaLogs, SeaweedFS, Prometheus, Alertmanager, Node.js and
-// Chromium. .ci/install-tools installs them. A missing program fails its test.
+// Package integration holds the tests that need other programs: VictoriaLogs, SeaweedFS, Prometheus, Alertmanager, the emulators of
+// two clouds, Node.js and Chromium. .ci/install-tools installs them. A missing program fails its test.
 package integration
 
 import (

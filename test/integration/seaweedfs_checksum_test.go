@@ -15,9 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-
+	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/require"
@@ -27,10 +25,8 @@ import (
 // SeaweedFS 4.18 accepts any CRC-32C, so the client must keep Content-MD5.
 func TestSeaweedFSStoresNoDamagedUpload(t *testing.T) {
 	address := startSeaweedFS(t)
-	administrator, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("test", "testsecret", ""), Region: "us-east-1"})
-	require.NoError(t, err)
 	waittest.WaitUntil(t, clustertest.StartTimeout, "the bucket is created", func() bool {
-		return administrator.MakeBucket(t.Context(), "logs", minio.MakeBucketOptions{}) == nil
+		return objstore.SendSignedPut(t.Context(), "http://"+address+"/logs", bucket.KeyPair{AccessKeyID: "test", SecretAccessKey: "testsecret"}) == nil
 	})
 
 	var isDamaging atomic.Bool

@@ -10,7 +10,8 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/minio/minio-go/v7/pkg/signer"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"ringlog/internal/bucket"
 )
@@ -85,19 +86,28 @@ func (s *Server) replaceFaults(request *http.Request) error {
 func SetFaults(ctx context.Context, endpoint string, keyPair bucket.KeyPair, faults Faults) error {
 	parameters := url.Values{}
 	faults.NewFlagSet().VisitAll(func(parameter *flag.Flag) { parameters.Set(parameter.Name, parameter.Value.String()) })
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, endpoint+faultsPath+"?"+parameters.Encode(), nil)
+	return SendSignedPut(ctx, endpoint+faultsPath+"?"+parameters.Encode(), keyPair)
+}
+
+// SendSignedPut sends a PUT without a body to an S3 server. That of a bucket's URL creates the bucket.
+func SendSignedPut(ctx context.Context, requestURL string, keyPair bucket.KeyPair) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, requestURL, nil)
 	if err != nil {
 		return err
 	}
 	request.Header.Set(payloadHashHeader, unsignedPayload)
-	response, err := http.DefaultClient.Do(signer.SignV4(*request, keyPair.AccessKeyID, keyPair.SecretAccessKey, "", "us-east-1"))
+	keys := aws.Credentials{AccessKeyID: keyPair.AccessKeyID, SecretAccessKey: keyPair.SecretAccessKey}
+	if err := v4.NewSigner().SignHTTP(ctx, keys, request, unsignedPayload, "s3", "us-east-1", time.Now()); err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("set faults: %s: %s", response.Status, body)
+		return fmt.Errorf("PUT %s: %s: %s", request.URL.Path, response.Status, body)
 	}
 	return nil
 }

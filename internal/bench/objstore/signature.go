@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 
 	"ringlog/internal/atomicfile"
 	"ringlog/internal/bucket"
@@ -58,7 +58,7 @@ func verifySignature(request *http.Request, keyPair bucket.KeyPair, now time.Tim
 	if !slices.Contains(headerNames, "host") {
 		return newS3Error(http.StatusForbidden, "AccessDenied", "SignedHeaders must include host")
 	}
-	lines := []string{request.Method, s3utils.EncodePath(request.URL.Path), strings.ReplaceAll(request.URL.Query().Encode(), "+", "%20")}
+	lines := []string{request.Method, httpbinding.EscapePath(request.URL.Path, false), strings.ReplaceAll(request.URL.Query().Encode(), "+", "%20")}
 	for _, name := range headerNames {
 		value := strings.Join(request.Header.Values(name), ",")
 		if name == "host" {

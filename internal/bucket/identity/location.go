@@ -147,7 +147,7 @@ func compareBuckets(ctx context.Context, store *bucket.Client, location bucket.L
 func compareEndpoint(location bucket.Location, index int, listed []bucket.Location) (found relation, undecidedEndpoints []string) {
 	for _, other := range listed {
 		switch {
-		case other.Path != location.Path || len(other.Endpoints) != len(location.Endpoints):
+		case other.Scheme != location.Scheme || other.Path != location.Path || len(other.Endpoints) != len(location.Endpoints):
 		case index == 0 && other.StoreID != "" && location.StoreID != "":
 			if other.StoreID == location.StoreID {
 				return relationSame, nil

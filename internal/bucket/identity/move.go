@@ -185,7 +185,9 @@ func DescribeRebind(ctx context.Context, store *bucket.Client) (risk string, _ e
 func checkOriginalUnreachable(ctx context.Context, store *bucket.Client, stored storedID) error {
 	return parallel.Runner{}.RunTasks(len(stored.Locations), maxLocations, func(index int) error {
 		original, err := store.OpenLocation(stored.Locations[index])
-		if err != nil {
+		if errors.Is(err, bucket.ErrNoCredentials) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if current, _ := newIDDocument(original).Read(ctx, idSnapshot{}); current.Value.getIdentity() != stored.getIdentity() {

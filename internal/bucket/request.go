@@ -36,15 +36,15 @@ func WithLongTimeouts(ctx context.Context) context.Context {
 
 func hasLongTimeouts(ctx context.Context) bool { return ctx.Value(longTimeoutsKey{}) != nil }
 
-type s3Metrics struct {
+type requestMetrics struct {
 	requests *prometheus.CounterVec
 	bytes    *prometheus.CounterVec
 	duration *prometheus.HistogramVec
 }
 
-func newS3Metrics(registerer prometheus.Registerer) *s3Metrics {
+func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 	factory := promauto.With(registerer)
-	return &s3Metrics{
+	return &requestMetrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "ringlog_bucket_requests_total",
 			Help: "Requests to the object store. A missing object or a failed condition counts as ok.",
@@ -67,7 +67,7 @@ type attemptFunc func(context.Context) (int, error)
 //
 // A throttled read with a deadline is repeated until then. Its backoff lowers the request rate, and a query that the store's rate
 // can finish in time must not fail because one of its many reads was refused too often.
-func (b *s3Bucket) runRequest(ctx context.Context, operation Operation, key string, size int, attempt attemptFunc) error {
+func (b *remoteBucket) runRequest(ctx context.Context, operation Operation, key string, size int, attempt attemptFunc) error {
 	if operation.isRead() && !hasLongTimeouts(ctx) {
 		var cancel func()
 		ctx, cancel = b.endpoint.withSilenceTimeout(ctx)
@@ -95,17 +95,13 @@ func (b *s3Bucket) runRequest(ctx context.Context, operation Operation, key stri
 }
 
 // runAttempt calls attempt with a timeout that allows for size bytes, and classifies its error.
-func (b *s3Bucket) runAttempt(ctx context.Context, operation Operation, size int, attempt attemptFunc) error {
+func (b *remoteBucket) runAttempt(ctx context.Context, operation Operation, size int, attempt attemptFunc) error {
 	startTime := time.Now()
-	withTimeout := context.WithTimeout
-	if operation == OperationList {
-		withTimeout = withProgressTimeout
-	}
 	timeout := baseAttemptTimeout + time.Duration(size/minBytesPerSecond)*time.Second
 	if hasLongTimeouts(ctx) {
 		timeout *= longTimeoutFactor
 	}
-	attemptCtx, cancel := withTimeout(ctx, timeout)
+	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	byteCount, err := attempt(attemptCtx)
 	if err != nil && ctx.Err() != nil {
@@ -123,25 +119,6 @@ func (b *s3Bucket) runAttempt(ctx context.Context, operation Operation, size int
 	b.metrics.bytes.WithLabelValues(string(operation)).Add(float64(byteCount))
 	b.metrics.duration.WithLabelValues(string(operation)).Observe(time.Since(startTime).Seconds())
 	return err
-}
-
-type progressKey struct{}
-
-// withProgressTimeout is context.WithTimeout, but each reportProgress starts the timeout again. The library follows any
-// number of short or empty pages within one attempt of a listing.
-func withProgressTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(parent)
-	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	return context.WithValue(ctx, progressKey{}, func() { timer.Reset(timeout) }), func() {
-		timer.Stop()
-		cancel(nil)
-	}
-}
-
-func reportProgress(ctx context.Context) {
-	if resetTimeout, exists := ctx.Value(progressKey{}).(func()); exists {
-		resetTimeout()
-	}
 }
 
 func isTransient(err error) bool { return err != nil && status.GetCode(err) == status.Unavailable }

@@ -5,11 +5,12 @@ import (
 	"crypto/md5"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"slices"
-	"strings"
 
-	"github.com/minio/minio-go/v7"
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -24,51 +25,56 @@ func (c *Client) Verify(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	for _, shard := range c.endpoints {
-		group.Go(func() error { return shard.selectChecksum(ctx) })
+		if driver, isS3 := shard.driver.(*s3Driver); isS3 {
+			group.Go(func() error { return driver.selectChecksum(ctx, shard) })
+		}
 	}
 	return group.Wait()
 }
 
 // selectChecksum keeps Content-MD5 after any unexpected reply. It fails only if it cannot delete its object.
-func (b *s3Bucket) selectChecksum(ctx context.Context) error {
+func (d *s3Driver) selectChecksum(ctx context.Context, shard *remoteBucket) error {
 	const content = "content"
 	key := probeKeyPrefix + rand.Text()
 	putWithChecksumOf := func(checksummed string) error {
 		ctx, cancel := context.WithTimeout(ctx, baseAttemptTimeout)
 		defer cancel()
-		options := newCRCOptions(computeCRC([]byte(checksummed)))
-		_, err := b.core.PutObject(ctx, b.name, b.prefix+key, strings.NewReader(content), int64(len(content)), "", "", options)
+		input := d.newPutInput(shard.prefix+key, &Upload{Data: []byte(content)})
+		input.ChecksumCRC32C = new(ComputeCRC([]byte(checksummed)))
+		_, err := d.client.PutObject(ctx, input)
 		return err
 	}
 	if putWithChecksumOf(content) == nil {
 		code := getErrorCode(putWithChecksumOf("other content"))
-		b.verifiesCRC.Store(slices.Contains(checksumErrorCodes, code))
+		d.verifiesCRC.Store(slices.Contains(checksumErrorCodes, code))
 	}
-	return b.Delete(ctx, key)
+	return shard.Delete(ctx, key)
 }
 
 // checksumErrorCodes holds the codes with which stores refuse a body that does not match its checksum.
-var checksumErrorCodes = []string{"BadDigest", "XAmzContentChecksumMismatch"}
+var checksumErrorCodes = []string{CodeBadDigest, "XAmzContentChecksumMismatch"}
 
-func computeCRC(data []byte) string { return minio.ChecksumCRC32C.ChecksumBytes(data).Encoded() }
-
-func newCRCOptions(checksum string) minio.PutObjectOptions {
-	return minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{minio.ChecksumCRC32C.Key(): checksum}}
+// ComputeCRC returns the CRC-32C of data in base64, as S3 and Google Cloud Storage write it.
+func ComputeCRC(data []byte) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))
 }
 
 // putWithCRC reports false if the caller must upload data with Content-MD5. That includes a response that does not repeat the
 // checksum: another server than the probed one may be behind the endpoint by now, and ignore the header.
-func (b *s3Bucket) putWithCRC(ctx context.Context, key string, data []byte) (isDone bool, err error) {
-	if !b.verifiesCRC.Load() {
-		return false, nil
+func (d *s3Driver) putWithCRC(ctx context.Context, key string, upload *Upload) (etag ETag, isDone bool, err error) {
+	if upload.IsConditional || !d.verifiesCRC.Load() {
+		return "", false, nil
 	}
-	checksum := computeCRC(data)
-	info, err := b.uploadObject(ctx, OperationPut, key, data, "", newCRCOptions(checksum))
-	if err == nil && info.ChecksumCRC32C != checksum || errors.Is(err, ErrRejected) {
-		b.verifiesCRC.Store(false)
-		return false, nil
+	checksum, input := ComputeCRC(upload.Data), d.newPutInput(key, upload)
+	input.ChecksumCRC32C = &checksum
+	output, err := d.client.PutObject(ctx, input)
+	if err == nil && aws.ToString(output.ChecksumCRC32C) != checksum || errors.Is(classifyError(OperationPut, err), ErrRejected) {
+		d.verifiesCRC.Store(false)
+		return "", false, nil
+	} else if err != nil {
+		return "", true, err
 	}
-	return true, err
+	return unquoteETag(output.ETag), true, nil
 }
 
 func computeContentMD5(data []byte) string {

@@ -13,7 +13,7 @@ import (
 func TestSlowReadSucceedsOnlyWithLongTimeouts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		runSlowRequest := func(ctx context.Context, operation Operation) error {
-			store := &s3Bucket{endpoint: newEndpoint(nil), metrics: newS3Metrics(nil)}
+			store := &remoteBucket{endpoint: &endpoint{}, metrics: newRequestMetrics(nil)}
 			return store.runRequest(ctx, operation, "tenants/", 0, func(ctx context.Context) (int, error) {
 				wait.Sleep(ctx, time.Minute)
 				return 0, context.Cause(ctx)
