@@ -17,7 +17,7 @@ import (
 func TestSlicesKeepEachResentLineOnceThroughACrashAndADeletion(t *testing.T) {
 	t.Parallel()
 	limits := writeTemporaryFile(t, "limits.yaml", "limits: {baseline_bytes_per_second: 1GiB}")
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ConfigFile: limits, ServeArguments: []string{"--experimental-slices", "--flush-interval=1s"}})
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ConfigFile: limits, ServeArguments: []string{"--flush-interval=1s"}})
 	tenant, manifests := &deletionTenant{name: "large"}, catalog.NewStore(catalog.Config{Bucket: cluster.openBucket(t)})
 	tail := cluster.getClient(t, 0, tenant.name).openTail(`{app="shop"} |= "public"`)
 	var sentBytes int64

@@ -23,7 +23,7 @@ func TestSlicesAndCountsOutlastTheirOwnerAndTableNode(t *testing.T) {
 	t.Parallel()
 	const tenant, linesPerPush = "large", 600
 	limits := writeTemporaryFile(t, "limits.yaml", "limits: {baseline_bytes_per_second: 1GiB}")
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ConfigFile: limits, ServeArguments: []string{"--experimental-slices", "--flush-interval=1s"}})
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ConfigFile: limits, ServeArguments: []string{"--flush-interval=1s"}})
 	store := cluster.openBucket(t)
 	manifests, current := catalog.NewStore(catalog.Config{Bucket: store}), require.Value(ring.ReadUnverified(t.Context(), store, ring.Stored{})).Ring
 	selector := placement.Selector{GetRing: func() *ring.Ring { return current }, IsResponsive: func(model.Peer) bool { return true }, Now: time.Now}

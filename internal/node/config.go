@@ -55,10 +55,6 @@ type Config struct {
 	DiskLimit int64
 	// Policy sets when data is flushed and published. Zero fields take defaults.
 	Policy replica.Policy
-	// UsesSlices publishes large tenants in slices instead of rounds, from cluster version 3 on. Resends and overloads then add no work
-	// and no bucket read. It is off until a run at the production load and an independent search for lost or repeated lines have
-	// passed, and should then replace rounds. See journal/decisions/slices.md.
-	UsesSlices bool
 	// MinPartitionsForTasks, unless it is 0, is the size of a read set from which filtered searches send partition tasks. Their
 	// coordinator then handles no record. It is off because counts and objects still need their listings, and because the tasks
 	// have not run at the production load. Turn it on if that run shows a gain. See journal/decisions/partition-tasks.md.

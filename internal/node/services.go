@@ -275,7 +275,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.compactor = n.newCompactor(s)
 	s.selector = s.newSelector()
 	s.tables = n.newTables(s)
-	s.usesSlices = func() bool { return n.config.UsesSlices && s.versions.IsActive(table.Feature) }
+	s.usesSlices = func() bool { return s.versions.IsActive(table.Feature) }
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,
 		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors, Versions: s.versions, Registerer: n.registry,
