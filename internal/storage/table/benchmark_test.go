@@ -26,6 +26,11 @@ const (
 	burstRangeCount      = 16
 	// A slice covers two seconds. A fifth of its rows repeat those of a slice of the last two minutes.
 	burstResentDivisor, burstResendSeconds = 5, 120
+	// It also repeats a few rows of each of burstHedgeCount slices of the last two seconds, which are not committed yet.
+	burstHedgeCount, burstHedgedRows = 4, 16
+	// Some flushers lose half of their CPU time, and take much longer from the claim to the upload.
+	burstFlusherCount, burstSlowFlusherCount = 126, 8
+	burstWriteTime, burstSlowWriteTime       = 700 * time.Millisecond, 3 * time.Second
 )
 
 var burstHistory = flag.Duration("burst-history", DefaultHorizon, "time of the burst before the measurement, which fills the tables")
@@ -58,7 +63,11 @@ func (b *burst) generateRows(number int) []Row {
 	resentCount := b.rowsPerSlice / burstResentDivisor
 	rows := b.appendNewRows(make([]Row, 0, b.rowsPerSlice), number, b.rowsPerSlice-resentCount)
 	distance := 1 + rand.IntN(min(b.historyCount*3/4, burstResendSeconds*burstSlicesPerSecond))
-	return b.appendNewRows(rows, number-distance, resentCount)
+	const hedgeStep = 2 * burstSlicesPerSecond / burstHedgeCount
+	for index := range burstHedgeCount {
+		rows = b.appendNewRows(rows, number-1-index*hedgeStep-rand.IntN(hedgeStep), burstHedgedRows)
+	}
+	return b.appendNewRows(rows, number-burstHedgeCount*hedgeStep-distance, resentCount)
 }
 
 func describeRows(described *catalog.Object, rows []Row, kind Kind) {
@@ -73,10 +82,11 @@ func describeRows(described *catalog.Object, rows []Row, kind Kind) {
 }
 
 // newBurstCluster returns a cluster whose manifest has a checked and a spare object for each slice of the history. Node 0 is the
-// owner, and node 1 the flusher. The worker of the history generates the rows of each object, so it needs no disk.
+// owner, and the flushers follow the table nodes.
+// The worker of the history generates the rows of each object, so it needs no disk.
 func newBurstCluster(b *testing.B, load *burst, rangeCount int) *testCluster {
 	scheduler := sched.New(sched.GetCoreCount())
-	c := newTestCluster(b, 3+rangeCount, func(config *Config, storeConfig *catalog.Config) {
+	c := newTestCluster(b, 3+rangeCount+burstFlusherCount, func(config *Config, storeConfig *catalog.Config) {
 		config.Scheduler = scheduler
 		config.MaxBytes, config.DiskCache, config.Horizon = 8<<30, nil, time.Duration(load.historyCount/burstSlicesPerSecond)*time.Second
 		config.Cluster = historyCluster{config.Cluster.(*testNode)}
@@ -154,17 +164,24 @@ func runBurst(b *testing.B, load *burst, rangeCount int) {
 		time.Sleep(time.Until(dueTime))
 		group.Go(func() {
 			rows := load.generateRows(load.historyCount + index)
-			require.NoError(b, c.nodes[1].PublishSlice(b.Context(), testTenant, c.newSource(), func(ctx context.Context, slice *Slice) error {
+			flusherIndex, writeTime := rand.IntN(burstFlusherCount), burstWriteTime
+			if flusherIndex < burstSlowFlusherCount {
+				writeTime = burstSlowWriteTime
+			}
+			require.NoError(b, c.nodes[3+rangeCount+flusherIndex].PublishSlice(b.Context(), testTenant, c.newSource(), func(ctx context.Context, slice *Slice) error {
 				writeCount.Add(1)
 				kinds, err := slice.ClaimRows(ctx, rows)
-				for start, end := 0, 0; start < len(kinds); start = end {
-					for end < len(kinds) && kinds[end] == kinds[start] {
-						end++
-					}
-					described := slice.NewObject()
-					describeRows(&described, rows[start:end], kinds[start])
-					if slice.AddObject(described, rows[start:end], model.AllTime); described.IsSpare {
-						copyCount.Add(int64(end - start))
+				time.Sleep(writeTime)
+				var rowsByKind [4][]Row
+				for position, kind := range kinds {
+					rowsByKind[kind] = append(rowsByKind[kind], rows[position])
+				}
+				copyCount.Add(int64(len(rowsByKind[KindCopy])))
+				for kind, selected := range rowsByKind[:KindUnchecked+1] {
+					if len(selected) > 0 {
+						described := slice.NewObject()
+						describeRows(&described, selected, Kind(kind))
+						slice.AddObject(described, selected, model.AllTime)
 					}
 				}
 				return err
@@ -192,6 +209,11 @@ func BenchmarkBurstOfOneRange(b *testing.B) {
 // BenchmarkBurstOfAllRanges has all 3.7 million rows a second, but only 20 s of history, which take 2.5 GB.
 func BenchmarkBurstOfAllRanges(b *testing.B) {
 	runBurst(b, newBurst(burstRowsPerSlice, min(*burstHistory, 20*time.Second)), burstRangeCount)
+}
+
+// BenchmarkBurstOfAllCalls has all calls between the flushers, the tables and the owner, with a sixteenth of the rows.
+func BenchmarkBurstOfAllCalls(b *testing.B) {
+	runBurst(b, newBurst(burstRowsPerSlice/burstRangeCount, min(*burstHistory, time.Minute)), burstRangeCount)
 }
 
 // BenchmarkFailover is the time in which a new table node loads its range. It includes the generation of the rows.
