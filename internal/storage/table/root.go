@@ -57,6 +57,8 @@ func hashObjectID(id catalog.ObjectID) setDigest {
 
 func (d *setDigest) add(other setDigest) { d[0], d[1] = d[0]+other[0], d[1]+other[1] }
 
+func (d *setDigest) subtract(other setDigest) { d[0], d[1] = d[0]-other[0], d[1]-other[1] }
+
 // rootName identifies the checked objects of one root that reach MinSecond.
 type rootName struct {
 	_      struct{} `cbor:",toarray"`
@@ -84,7 +86,7 @@ func listRoot(ctx context.Context, manifest *catalog.Manifest, now time.Time, ho
 
 func getRootBounds(manifest *catalog.Manifest, now time.Time, horizon time.Duration) rootName {
 	newestSecond := min(now.Unix(), GetSecond(manifest.GetTimeRange().Max))
-	return rootName{MinSecond: newestSecond - int64(horizon/time.Second), NewestSecond: newestSecond}
+	return rootName{MinSecond: newestSecond - int64(horizon/time.Second), NewestSecond: newestSecond, Version: manifest.Version()}
 }
 
 // listRootSince is listRoot for the seconds of bounds.
@@ -99,6 +101,41 @@ func listRootSince(ctx context.Context, manifest *catalog.Manifest, bounds rootN
 	})
 	slices.SortFunc(root.Added, func(a, b object) int { return compareObjects(&a, &b) })
 	return root, err
+}
+
+// applyChanges returns listRootSince of a manifest that differs by changes from the one of r. r has no base, and bounds does not
+// begin before it. Listing the whole horizon again would add 55 ms to each commit of the largest tenant.
+func (r *rootDelta) applyChanges(bounds rootName, changes catalog.Delta) *rootDelta {
+	selectObjects := func(changed []*catalog.Object) (selected []object) {
+		for _, listed := range changed {
+			if listed.IsChecked && GetSecond(listed.Section.TimeRange.Max) >= bounds.MinSecond {
+				selected = append(selected, newObject(listed))
+			}
+		}
+		slices.SortFunc(selected, func(a, b object) int { return compareObjects(&a, &b) })
+		return selected
+	}
+	added, removed := selectObjects(changes.Added), selectObjects(changes.Removed)
+	next := &rootDelta{Name: bounds, Added: make([]object, 0, len(r.Added)+len(added))}
+	next.Name.Digest = r.Name.Digest
+	for index := range added {
+		next.Name.Digest.add(hashObjectID(added[index].ID))
+	}
+	for index := range r.Added {
+		kept := &r.Added[index]
+		for ; len(added) > 0 && compareObjects(&added[0], kept) < 0; added = added[1:] {
+			next.Added = append(next.Added, added[0])
+		}
+		if isRemoved := len(removed) > 0 && removed[0].ID == kept.ID; isRemoved {
+			removed = removed[1:]
+		} else if kept.getSeconds().Max >= bounds.MinSecond {
+			next.Added = append(next.Added, *kept)
+			continue
+		}
+		next.Name.Digest.subtract(hashObjectID(kept.ID))
+	}
+	next.Added = append(next.Added, added...)
+	return next
 }
 
 // getTimeRangeSince returns the timestamps from the start of second on.

@@ -74,14 +74,17 @@ func (s *Service) nameRoot(ctx context.Context, tenant string, manifest *catalog
 		}
 	}
 	var base *rootDelta
+	var baseManifest *catalog.Manifest
 	s.updateTenant(tenant, func(state *tenantState) {
 		findRoot(state)
-		base = state.lastListing
+		if base = state.lastListing; base != nil {
+			baseManifest = state.namedRoots[len(state.namedRoots)-1].manifest
+		}
 	})
 	if named != nil {
 		return named, nil
 	}
-	listing, err := listRoot(ctx, manifest, s.environment.Now(), s.config.Horizon)
+	listing, err := s.listChangedRoot(ctx, manifest, base, baseManifest)
 	if err != nil {
 		return nil, err
 	}
@@ -101,4 +104,17 @@ func (s *Service) nameRoot(ctx context.Context, tenant string, manifest *catalog
 		state.namedRoots = append(slices.Delete(state.namedRoots, 0, max(len(state.namedRoots)+1-maxNamedRoots, 0)), created)
 	})
 	return named, nil
+}
+
+// listChangedRoot is listRoot with the help of base, which is nil or the listing of baseManifest.
+func (s *Service) listChangedRoot(ctx context.Context, manifest *catalog.Manifest, base *rootDelta, baseManifest *catalog.Manifest,
+) (*rootDelta, error) {
+	bounds := getRootBounds(manifest, s.environment.Now(), s.config.Horizon)
+	if base != nil && bounds.MinSecond >= base.Name.MinSecond {
+		// The pages of the base may have been deleted.
+		if changes, err := manifest.ListChanges(ctx, baseManifest); err == nil {
+			return base.applyChanges(bounds, changes), nil
+		}
+	}
+	return listRootSince(ctx, manifest, bounds)
 }
