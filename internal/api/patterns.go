@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// The newest patternLinesPerSlice lines of up to patternSliceCount slices of a range are the sample.
-	patternSliceCount       = 10
-	patternLinesPerSlice    = 500
 	defaultPatternStepCount = 60
 	maxPatternCount         = 300
 )
@@ -41,33 +38,45 @@ func (s *server) servePatterns(writer http.ResponseWriter, request *http.Request
 		return parameters.err
 	}
 
-	ctx := request.Context()
-	sliceLength := (max(end-start-1, 0)/step/patternSliceCount + 1) * step
-	estimator := patterns.NewEstimator(start, sliceLength)
-	fullStepsEnd := end - (end-start)%step
-	for _, steps := range []logql.Steps{{Start: start, End: fullStepsEnd, Step: step}, {Start: fullStepsEnd, End: end, Step: end - fullStepsEnd}} {
-		if err := s.countLevels(parameters, metrics.Request{Tenant: tenantID, Query: query, Steps: steps}, estimator); err != nil {
+	countLevels := func(start, end, step int64, addCount patterns.AddCountFunc) error {
+		fullStepsEnd := end - (end-start)%step
+		countRequest := metrics.Request{Tenant: tenantID, Query: query}
+		countRequest.Steps = logql.Steps{Start: start, End: fullStepsEnd, Step: step}
+		if err := s.countLevels(parameters, countRequest, addCount); err != nil {
 			return err
 		}
+		countRequest.Steps = logql.Steps{Start: fullStepsEnd, End: end, Step: end - fullStepsEnd}
+		return s.countLevels(parameters, countRequest, addCount)
 	}
+	histogram, err := patterns.CountLines(start, end, step, countLevels)
+	if err != nil {
+		return err
+	}
+	ctx, planned := request.Context(), histogram.PlanSlices()
+	estimator := patterns.NewEstimator(planned)
 	reservation := s.Memory.NewReservation(memory.Query, tenantID)
 	reservation.ReleaseAfterResponse(ctx)
-	timeRanges := estimator.ListSlices()
-	for _, timeRange := range timeRanges {
+	for _, slice := range planned {
 		// A small node samples fewer lines if they are all different. The other half of the class is for other queries.
-		sliceBytes := s.Memory.GetMaxBytes(memory.Query) / 2 / int64(len(timeRanges))
-		timeRange.Max = min(timeRange.Max, end-1)
-		logRequest := logs.Request{Tenant: tenantID, Query: query, TimeRange: timeRange, Direction: logs.Backward, Limit: patternLinesPerSlice}
-		if err := s.samplePatterns(ctx, logRequest, estimator, reservation, sliceBytes); err != nil {
-			return err
+		maxBytes := estimator.GetMemoryBytes() + s.Memory.GetMaxBytes(memory.Query)/2/int64(len(planned))
+		logRequest := logs.Request{Tenant: tenantID, Query: query, Direction: logs.Forward, Limit: slice.LineLimit}
+		for index := 0; index < len(slice.TimeRanges) && logRequest.Limit > 0; index++ {
+			logRequest.TimeRange = slice.TimeRanges[index]
+			lineCount, err := s.samplePatterns(ctx, logRequest, estimator, reservation, maxBytes)
+			if err != nil {
+				return err
+			}
+			logRequest.Limit -= lineCount
 		}
 	}
-	writeList(writer, request, estimator.ListEstimates(maxPatternCount), (*jsonStream).writePattern)
+	writeList(writer, request, estimator.ListEstimates(maxPatternCount), func(s *jsonStream, item patterns.Estimate) {
+		s.writePattern(item, item.ListPoints(start, step))
+	})
 	return nil
 }
 
 // countLevels counts the lines of the log query of request in each step from Steps.Start to before Steps.End.
-func (s *server) countLevels(parameters *parameters, request metrics.Request, estimator *patterns.Estimator) error {
+func (s *server) countLevels(parameters *parameters, request metrics.Request, addCount patterns.AddCountFunc) error {
 	if request.Steps.Start == request.Steps.End {
 		return nil
 	}
@@ -88,28 +97,27 @@ func (s *server) countLevels(parameters *parameters, request metrics.Request, es
 	result, err := s.Querier.Metrics.QueryMetric(ctx, request)
 	for _, series := range result.Series {
 		for _, point := range series.Points {
-			estimator.AddCount(series.Labels.Get(model.DetectedLevelLabel), point.Timestamp+1-step, point.Value)
+			addCount(series.Labels.Get(model.DetectedLevelLabel), point.Timestamp+1-step, point.Timestamp+1, point.Value)
 		}
 	}
 	return err
 }
 
-// samplePatterns adds the lines of request to estimator, until that has grown by maxBytes. reservation covers the estimator. The
-// function holds no result memory afterwards.
+// samplePatterns adds the lines of request to estimator, until that has maxBytes, and returns the number of lines read.
+// reservation covers the estimator. The function holds no result memory afterwards.
 func (s *server) samplePatterns(
 	ctx context.Context, request logs.Request, estimator *patterns.Estimator, reservation *memory.Reservation, maxBytes int64,
-) error {
+) (int, error) {
 	ctx, releaseMemory := memory.WithResponseScope(ctx)
 	defer releaseMemory()
 	result, err := s.Querier.Logs.QueryLogs(ctx, request)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	slotRequest := getSlotRequest(ctx)
 	slotRequest.Priority = 0
-	return s.Scheduler.Run(ctx, slotRequest, func(checkpoint func() error) error {
-		initialBytes := estimator.GetMemoryBytes()
-		for index := 0; index < len(result.Entries) && estimator.GetMemoryBytes()-initialBytes < maxBytes; index++ {
+	return len(result.Entries), s.Scheduler.Run(ctx, slotRequest, func(checkpoint func() error) error {
+		for index := 0; index < len(result.Entries) && estimator.GetMemoryBytes() < maxBytes; index++ {
 			const name = model.DetectedLevelLabel
 			entry := &result.Entries[index]
 			estimator.AddLine(cmp.Or(entry.Parsed.Get(name), entry.Metadata.Get(name), entry.Stream.Get(name)), entry.Timestamp, entry.Line)
@@ -124,13 +132,13 @@ func (s *server) samplePatterns(
 	})
 }
 
-func (s *jsonStream) writePattern(estimate patterns.Estimate) {
+func (s *jsonStream) writePattern(estimate patterns.Estimate, points []logql.Point) {
 	s.writeRaw(`{"pattern":`)
 	s.writeString(estimate.Text)
 	s.writeRaw(`,"level":`)
 	s.writeString(estimate.Level)
 	s.writeRaw(`,"samples":`)
-	writeArray(s, estimate.ListPoints(), func(point logql.Point) {
+	writeArray(s, points, func(point logql.Point) {
 		s.buffer = fmt.Appendf(s.buffer, "[%d,%d]", point.Timestamp/int64(time.Second), int64(point.Value))
 	})
 	s.writeRaw(`,"regexp":`)
