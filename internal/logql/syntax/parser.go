@@ -3,6 +3,7 @@ package syntax
 import (
 	"fmt"
 	"strings"
+	"text/template/parse"
 	"time"
 	"unicode/utf8"
 
@@ -240,5 +241,11 @@ func (p *parser) parseTemplate() string {
 	if p.templateCount++; p.templateCount > MaxTemplateCount {
 		p.fail(p.peek(0), "query has more than %d templates", MaxTemplateCount)
 	}
-	return p.parseString()
+	// The compiler checks the functions, but knows no position in the query.
+	start, text, tree := p.peek(0), p.parseString(), parse.New("format")
+	tree.Mode = parse.SkipFuncCheck
+	if _, err := tree.Parse(text, "", "", map[string]*parse.Tree{}); err != nil {
+		p.fail(start, "%v", err)
+	}
+	return text
 }
