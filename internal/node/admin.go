@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 )
 
 // These methods have no request. Only nodes with the ingester role handle them.
@@ -79,10 +80,15 @@ func measureCPULoad() float64 {
 	return min((sched.GetCPUTime()-startCPUTime).Seconds()/time.Since(start).Seconds()/float64(sched.GetCoreCount()), 1)
 }
 
+var pushTotalsFeature = version.Feature{Name: "the pushed bytes in a node's health", Version: 3}
+
 func (s *services) measureHealth() membership.NodeHealth {
 	health := membership.NodeHealth{
 		Ready: true, CPULoad: measureCPULoad(), CPUCount: sched.GetCoreCount(),
 		MemoryBytes: getRuntimeMemoryBytes(), MemoryLimitBytes: s.memoryLimit,
+	}
+	if s.distributor != nil && s.versions.IsActive(pushTotalsFeature) {
+		health.AcceptedBytes, health.RefusedBytes = s.distributor.GetByteTotals()
 	}
 	if err := s.CheckReadiness(); err != nil {
 		health.Ready, health.NotReadyReason = false, err.Error()

@@ -38,6 +38,9 @@ type NodeHealth struct {
 	CPUCount         int     `json:"cpu_count" cbor:"4,keyasint"`
 	MemoryBytes      int64   `json:"memory_bytes" cbor:"5,keyasint"`
 	MemoryLimitBytes int64   `json:"memory_limit_bytes" cbor:"6,keyasint"`
+	// AcceptedBytes and RefusedBytes count the pushes that the node has distributed since its start.
+	AcceptedBytes int64 `json:"accepted_bytes" cbor:"7,keyasint,omitzero" since:"3"`
+	RefusedBytes  int64 `json:"refused_bytes" cbor:"8,keyasint,omitzero" since:"3"`
 }
 
 // NodeStatus is a node's ring entry, and what the node reported.
