@@ -25,3 +25,9 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 3. The backlog limit was never run with slices before that run, where it began too late.
 4. Congestion changed the ring. Nothing freezes it while many partitions lag.
 5. The cost of a push is unchanged.
+
+## Web page
+
+- LogQL has no filter for "the line or any metadata", so in over 500,000 lines the page searches an ID under at most six metadata names ([decision](decisions/finding-a-burst.md)).
+- `/patterns` makes 32 to 64 log queries in sequence, and the page asks for two periods. Neither it nor the start page has run on a large cluster.
+- One JSON message with optional fields has a pattern for each shape. Lines with one timestamp are sampled in the order of their streams.

@@ -45,7 +45,11 @@ func newClusterCommand() *cobra.Command {
 			}
 			printClusterSummary(command.OutOrStdout(), cluster, isDemo)
 			if isDemo {
-				if err := workload.RunDemo(ctx, cluster.Nodes[0].HTTPURL); err != nil {
+				url := cluster.Nodes[0].HTTPURL
+				printIncident := func() {
+					fmt.Fprintf(command.OutOrStdout(), "A service has been flooding its log. Find the cause at %s/\n", url)
+				}
+				if err := workload.RunDemo(ctx, url, printIncident); err != nil {
 					config.Logger.Warn("the demo traffic has stopped", "error", err)
 				}
 			}

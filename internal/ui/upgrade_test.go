@@ -1,26 +1,29 @@
 package ui
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 
-	"ringlog/internal/knownbug"
+	"ringlog/internal/require"
 )
 
 // A balancer may send each further request to a node of another release, which has other modules under the same URLs.
 func TestPageLoadsTheScriptsOfItsOwnRelease(t *testing.T) {
 	response := httptest.NewRecorder()
 	ServeFile(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), "")
-	if response.Code != http.StatusOK {
-		t.Fatalf("the page has the status %d, expected 200", response.Code)
+	require.Equal(t, http.StatusOK, response.Code)
+	html := response.Body.String()
+	forbiddenPattern := regexp.MustCompile(`(?m)<script[^>]* src=.*|rel="stylesheet".*|^(import|export) .*|<!--.*`)
+	if match := forbiddenPattern.FindString(html); match != "" {
+		t.Errorf("the page has %q, expected no further file and no syntax that an inline script forbids", match)
 	}
-	knownbug.Expect(t, "The web page does not start behind a balancer during an upgrade", "names no release", func() error {
-		if match := regexp.MustCompile(`<script[^>]* src="(static/\w+\.js)"`).FindStringSubmatch(response.Body.String()); match != nil {
-			return fmt.Errorf("the URL %s names no release", match[1])
+	require.Equal(t, 1, strings.Count(html, "</script"))
+	for _, match := range regexp.MustCompile(`= (modules\.\w+);`).FindAllStringSubmatchIndex(html, -1) {
+		if name := html[match[2]:match[3]]; !strings.Contains(html[:match[0]], name+" = {") {
+			t.Errorf("%s is imported before it is defined, so the imports have a cycle", name)
 		}
-		return nil
-	})
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
 )
@@ -15,12 +17,15 @@ const DemoQuery = `{service_name="checkout"} |= "timeout"`
 
 const (
 	demoPushInterval = time.Second
-	demoHistory      = 5 * time.Minute
+	demoConcurrency  = 16
+	// demoHistory covers the web page's default range and the period before it.
+	demoHistory = 30 * time.Minute
 )
 
-// RunDemo pushes sample traffic for the default tenant to the node at url: five minutes of history, then 100 lines
-// a second. It returns nil when ctx ends, or an error when a push has failed for a minute.
-func RunDemo(ctx context.Context, url string) error {
+// RunDemo pushes sample traffic with an incident for the default tenant to the node at url. It pushes demoHistory,
+// calls onHistoryPushed, and continues with about 100 lines a second. It returns nil when ctx ends, or an error when a
+// push has failed for a minute.
+func RunDemo(ctx context.Context, url string, onHistoryPushed func()) error {
 	startTime := time.Now()
 	config := newConfig(ContentRegular, 1, 36, 300, 100)
 	config.Seed = uint64(startTime.UnixNano())
@@ -32,14 +37,32 @@ func RunDemo(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
-	for index := 0; ; index++ {
+	pushSecond := func(ctx context.Context, index int) error {
 		pushTime := startTime.Add(time.Duration(index)*demoPushInterval - demoHistory)
 		if !wait.SleepUntil(ctx, pushTime) {
-			return nil
+			return ctx.Err()
 		}
 		body, _ := demo.EncodePush(Push{Index: index, Timestamp: pushTime.UnixNano()})
-		if err := node.Push(ctx, body, rand.Text()); err != nil && ctx.Err() == nil {
-			return fmt.Errorf("push demo traffic: %w", err)
+		if err := node.Push(ctx, body, rand.Text()); err != nil {
+			return err
 		}
+		return node.Push(ctx, encodeDemoTraces(pushTime, pushTime.Sub(startTime)), rand.Text())
 	}
+	// Concurrent pushes share their syncs, so the history takes seconds.
+	const historyPushCount = int(demoHistory / demoPushInterval)
+	history, historyCtx := errgroup.WithContext(ctx)
+	history.SetLimit(demoConcurrency)
+	for index := range historyPushCount {
+		history.Go(func() error { return pushSecond(historyCtx, index) })
+	}
+	if err = history.Wait(); err == nil {
+		onHistoryPushed()
+	}
+	for index := historyPushCount; err == nil; index++ {
+		err = pushSecond(ctx, index)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("push demo traffic: %w", err)
 }

@@ -71,7 +71,8 @@ func (h Histogram) findUnevenBin() int {
 			evenCount = min(evenCount, neighbor.lineCount*float64(duration)/float64(neighbor.end-neighbor.start))
 		}
 		isSampled := totalCount > sampleLineCount || current.lineCount > maxRunLineCount
-		if excess := current.lineCount - evenCount; excess > largestExcess && isSampled && duration > int64(time.Millisecond) {
+		excess := current.lineCount - evenCount
+		if excess > largestExcess && isSampled && duration > int64(time.Millisecond) {
 			found, largestExcess = index, excess
 		}
 	}

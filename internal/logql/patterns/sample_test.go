@@ -77,7 +77,8 @@ func TestBurstGetsItsShareWhateverItsTimeAndDuration(t *testing.T) {
 		// The run of the slice at each edge of the burst is inside or outside of it.
 		maxError := 2 * float64(len(lines)) / sliceCount
 		if math.Abs(counts["cache miss for key"]-burstCount) > maxError || counts["failed"] != errorCount {
-			t.Errorf("seed %d: expected about %d lines of the burst and %d errors, actual %v", seed, burstCount, errorCount, counts)
+			t.Errorf("seed %d: expected about %d lines of the burst and %d errors, actual %v",
+				seed, burstCount, errorCount, counts)
 		}
 		meanRatio += counts["cache miss for key"] / burstCount / seedCount
 	}

@@ -22,6 +22,9 @@ const sortByState = (items) =>
   items.sort((first, second) => states.indexOf(first.state) - states.indexOf(second.state));
 const createStateBadge = ({ state }) => createBadge(state, stateColors[state]);
 const createText = (text) => createElement("p", {}, text);
+/** An annotation that is an HTTP URL, such as that of a runbook, is a link. */
+const createAnnotation = (text) =>
+  createText(/^https?:\/\/\S+$/.test(text) ? createElement("a", { href: text, target: "_blank" }, text) : text);
 
 function getRuleState({ health, state = "recording" }) {
   if (health === "ok") return state;
@@ -43,7 +46,7 @@ function createContent(groups, tenant) {
   const alertRows = sortByState(alerts).map(({ labels: { alertname, ...labels }, ...alert }) => [
     createStateBadge(alert),
     createChartLink(alert.rule),
-    [createElement("code", {}, formatLabels(labels)), ...Object.values(alert.annotations ?? {}).map(createText)],
+    [createElement("code", {}, formatLabels(labels)), ...Object.values(alert.annotations ?? {}).map(createAnnotation)],
     formatRoundedNumber(parseSampleValue(alert.value)),
     formatTime(Date.parse(alert.activeAt)),
   ]);

@@ -101,9 +101,13 @@ export class ApiClient {
     return { ...body.data, cursor: headers.get("X-Ringlog-Cursor") };
   }
 
+  async fetchBody(endpoint, parameters) {
+    return (await this.#sendQuery(endpoint, parameters)).body;
+  }
+
   /** Returns the member "data" of a read endpoint's response. */
   async fetchData(endpoint, parameters) {
-    return (await this.#sendQuery(endpoint, parameters)).body.data;
+    return (await this.fetchBody(endpoint, parameters)).data;
   }
 
   /** A browser cannot set headers on a WebSocket, so the server accepts them as subprotocols. */

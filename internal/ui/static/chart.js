@@ -59,7 +59,8 @@ function drawBars({ series, times, range }, getX, getY) {
 }
 
 function drawLines({ series, times }, getX, getY) {
-  return series.map(({ values, color }) => {
+  // The first series are drawn last, over the gray ones.
+  return series.toReversed().map(({ values, color }) => {
     const segments = times.map((time, index) => {
       if (!Number.isFinite(values[index])) return "";
       const point = `${getX(time)},${getY(values[index])}`;

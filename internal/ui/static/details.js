@@ -1,7 +1,7 @@
 // What an opened row shows: its labels and fields, the lines around it, and a link to it.
 
 import { fetchContext } from "./context.js";
-import { createButton, createElement, endsSelection, reportFailure } from "./dom.js";
+import { createButton, createElement, createLink, endsSelection, reportFailure } from "./dom.js";
 import { toMilliseconds } from "./format.js";
 import {
   appendLabelFilter,
@@ -11,6 +11,7 @@ import {
   findLongestText,
   setMatcher,
 } from "./logql.js";
+import { isId } from "./metadata_search.js";
 import { fetchTies } from "./pages.js";
 import { createRowCells, getEntryId, removeTerminalSequences, splitPlainTexts } from "./row.js";
 import { formatStateUrl } from "./state.js";
@@ -18,6 +19,19 @@ import { formatStateUrl } from "./state.js";
 const contextCount = 10;
 const maxFilterLength = 2000;
 const linkRangeMilliseconds = 900_000;
+const traceNamePattern = /trace_?id(_extracted)?$/i;
+
+/** Shows a link in container, unless fields have no trace ID. It searches all services, before and after entry. */
+function showTraceLink(container, search, entry, fields) {
+  const isTraceId = ([name, value]) => traceNamePattern.test(name) && isId(value) && /[^0]/.test(value);
+  const [, query] = Object.entries(fields).find(isTraceId) ?? [];
+  if (!query) return;
+  const time = toMilliseconds(entry.timestamp);
+  const range = { since: 0, start: time - linkRangeMilliseconds, end: time + linkRangeMilliseconds };
+  const changes = { query, ...range, breakdown: undefined, isLive: false };
+  const href = formatStateUrl({ ...changes, tenant: search.getTenant() });
+  container.replaceChildren(createLink("Show whole trace", href, () => search.navigate(changes)));
+}
 
 function createLabelGroup(title, labels, selectLabel, className = "chip") {
   const buttons = Object.entries(labels).map(([name, value]) => {
@@ -36,7 +50,8 @@ const narrowToStream = (query, entry) =>
   );
 
 /** The server parses the line, so that each name and value is the one that a filter will see. */
-async function fetchParsedGroup({ api, query, navigate }, entry) {
+async function fetchParsedGroup(search, entry, traceLink) {
+  const { api, query, navigate } = search;
   const text = removeTerminalSequences(entry.line);
   const parser = /^\W*\{\s*"/.test(text) ? "json" : /\w"?=/.test(text) && "logfmt";
   if (!parser) return [];
@@ -49,6 +64,7 @@ async function fetchParsedGroup({ api, query, navigate }, entry) {
   );
   const { fields } = ties.find(({ line }) => removeTerminalSequences(line) === text) ?? {};
   if (!fields) throw new Error("The fields are unknown, because the line was not found again.");
+  showTraceLink(traceLink, search, entry, fields);
   const added = Object.entries(fields).filter(
     ([name]) => !Object.hasOwn(entry.fields, name) && !name.startsWith("__error"),
   );
@@ -85,8 +101,12 @@ export function createDetails(search, entry, occurrence) {
     context.textContent = "Loading…";
     reportFailure(context, () => showContext(context, search, entry, occurrence, contextCount));
   };
+  const traceLink = createElement("span");
+  showTraceLink(traceLink, search, entry, entry.fields);
   const parsedGroup = createElement("div", { class: "pending" });
-  reportFailure(parsedGroup, async () => parsedGroup.replaceWith(...(await fetchParsedGroup(search, entry))));
+  reportFailure(parsedGroup, async () =>
+    parsedGroup.replaceWith(...(await fetchParsedGroup(search, entry, traceLink))),
+  );
   const list = createElement(
     "dl",
     {},
@@ -97,6 +117,7 @@ export function createDetails(search, entry, occurrence) {
       createElement("span", {}, String(entry.timestamp)),
       createButton("Context", toggleContext, { "aria-expanded": false }),
       createElement("a", { href }, "Link to this line"),
+      traceLink,
     ),
     createLabelGroup("Labels", entry.labels, (name, value) => navigate({ query: setMatcher(query, name, value) })),
     createLabelGroup("Fields", entry.fields, (name, value) =>

@@ -43,6 +43,16 @@ export const endsSelection = ({ detail, currentTarget }) =>
 export const createButton = (text, click, attributes) =>
   createElement("button", { type: "button", click, ...attributes }, text);
 
+/** Returns a link whose plain click calls navigate instead of loading href. */
+export function createLink(text, href, navigate, attributes) {
+  const click = (event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    navigate();
+  };
+  return createElement("a", { href, click, ...attributes }, text);
+}
+
 export const createBadge = (text, color, title = "") =>
   createElement("span", { class: `badge color-${color}`, title }, text);
 

@@ -17,8 +17,9 @@ export const formatRoundedNumber = (value) =>
 
 export const parseSampleValue = (text) => Number(text.replace("Inf", "Infinity"));
 
+/** The rounded text is not parsed again, since that overflows near the largest number. */
 export const formatCompactNumber = (value) =>
-  needsExponent(value, 1e-3, 1e15) ? Number(value.toPrecision(3)).toExponential() : compactFormat.format(value);
+  needsExponent(value, 1e-3, 1e15) ? value.toExponential(2).replace(/\.?0*e/, "e") : compactFormat.format(value);
 
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 

@@ -19,7 +19,8 @@ function findMatches(filters, line) {
     .flatMap((expression) =>
       Array.from(line.matchAll(expression), (match) => [match.index, match.index + match[0].length]),
     )
-    .filter(([start, end]) => start < end)
+    // Marking all of a line, as the expression of a pattern would, shows nothing.
+    .filter(([start, end]) => start < end && end - start < line.length)
     .sort((first, second) => first[0] - second[0]);
   const merged = [];
   for (const [start, end] of matches) {

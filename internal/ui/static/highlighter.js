@@ -2,7 +2,7 @@ import { createElement } from "./dom.js";
 import { findLineFilters } from "./logql.js";
 
 const maxPendingCount = 5000;
-const workerPath = new URL("highlight_worker.js", import.meta.url).href;
+const workerPath = "static/highlight_worker.js";
 const workerPolicy = globalThis.trustedTypes?.createPolicy("worker", { createScriptURL: () => workerPath });
 
 /**

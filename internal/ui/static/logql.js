@@ -57,6 +57,12 @@ export function findLineFilters(query) {
   return filters;
 }
 
+/** Returns the selector of a log query. */
+export function findSelector(query) {
+  const findToken = (text) => splitTokens(query).find((token) => token.text === text);
+  return query.slice(findToken("{").start, findToken("}").end);
+}
+
 /** Returns query with name=value in each selector, in place of other matchers of name. */
 export function setMatcher(query, name, value) {
   const tokens = splitTokens(query);
@@ -104,33 +110,42 @@ export function appendLineFilter(query, operator, text) {
   return query.slice(0, start) + appendLineFilter(query.slice(start, end), operator, text) + query.slice(end);
 }
 
-/** Returns the filter on the level that ends a log query, if there is one, and the query without it. */
+/** Returns the last filter on the level in a log query, if there is one, and the query without it. */
 export function splitLevelFilter(query) {
   const tokens = splitPipeline(query);
-  const pipeIndex = tokens.findLastIndex(({ text }) => text === "|");
-  const stage = tokens.slice(pipeIndex + 1);
   const isLevelToken = (token) => isString(token) || /^(detected_level(_extracted)?|!?=|and|or)$/.test(token.text);
-  // A line filter with != can follow the stage.
-  const hasLineFilter = stage.some(({ text }, index) => text === "!=" && isString(stage[index - 1]));
-  if (pipeIndex < 1 || stage[1]?.text !== "=" || !stage.every(isLevelToken) || hasLineFilter) {
-    return { unfiltered: query };
+  // After a string, != begins a line filter.
+  const startsStage = ({ text }, index) => /^[|!]/.test(text) && (text !== "!=" || isString(tokens[index - 1]));
+  for (const [pipeIndex, { text }] of [...tokens.entries()].reverse()) {
+    if (text !== "|") continue;
+    const endIndex = tokens.findIndex((token, index) => index > pipeIndex && startsStage(token, index));
+    const stage = tokens.slice(pipeIndex + 1, endIndex < 0 ? undefined : endIndex);
+    if (stage[1]?.text !== "=" || !stage.every(isLevelToken) || !isString(stage.at(-1))) continue;
+    const { end } = stage.at(-1);
+    return {
+      filter: query.slice(stage[0].start, end),
+      unfiltered: query.slice(0, tokens[pipeIndex - 1].end) + query.slice(end),
+    };
   }
-  const { end } = stage.at(-1);
-  return {
-    filter: query.slice(stage[0].start, end),
-    unfiltered: query.slice(0, tokens[pipeIndex - 1].end) + query.slice(end),
-  };
+  return { unfiltered: query };
 }
+
+/** The label that a search in metadata sets and drops again. */
+export const temporaryLabel = "ringlog_search";
 
 /** Returns the name of the first stage that may change the text or the stored labels of a line, other than its colors. */
 export function findChangingStage(query) {
   const code = splitTokens(query).map((token) => (isString(token) ? '""' : token.text));
   const stagePattern = /\| (keep|label_format|line_format|unpack|drop(?!( ,)?( __error(_details)?__( ,)?)+ [|)!]))\b/i;
-  return stagePattern.exec(`${code.join(" ")} |`)?.[1];
+  const temporaryStagePattern = new RegExp(
+    `\\| (drop ${temporaryLabel}|label_format ${temporaryLabel} = "") (?!,)`,
+    "g",
+  );
+  return stagePattern.exec(`${code.join(" ")} |`.replace(temporaryStagePattern, ""))?.[1];
 }
 
-const allStreams = '{service_name!=""}';
-const escapeRegex = (text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+export const allStreams = '{service_name!=""}';
+export const escapeRegex = (text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
 
 export const findLongestText = (texts) =>
   texts.reduce((longest, text) => (text.length > longest.length ? text : longest), "");
@@ -161,11 +176,11 @@ export function convertToLogql(input) {
   return /^[|!][=~>]\s*["`]/.test(text) ? `${allStreams} ${text}` : buildTextSearch(text);
 }
 
-export function appendLabelFilter(query, name, value) {
-  if (!value.includes("\ufffd")) return appendStage(query, formatMatcher(name, value));
-  // The API returns an invalid byte as U+FFFD. Only in a regular expression does that character match the byte.
-  return appendStage(query, `${name}=~${JSON.stringify(escapeRegex(value))}`);
-}
+/** The API returns an invalid byte as U+FFFD. Only in a regular expression does that character match the byte. */
+export const formatExactMatcher = (name, value) =>
+  value.includes("\ufffd") ? `${name}=~${JSON.stringify(escapeRegex(value))}` : formatMatcher(name, value);
+
+export const appendLabelFilter = (query, name, value) => appendStage(query, formatExactMatcher(name, value));
 
 /** Returns the shortest range in brackets in milliseconds, or Infinity if query has none. */
 export function findShortestWindow(query) {

@@ -5,7 +5,7 @@ import { ApiClient } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { formatExactTime } from "./format.js";
 import { showLabels } from "./labels.js";
-import { convertToLogql, setMatcher } from "./logql.js";
+import { allStreams, convertToLogql, setMatcher } from "./logql.js";
 import { trackPosition } from "./position.js";
 import { followRing } from "./ring.js";
 import { showSearch, showWarning } from "./search.js";
@@ -88,8 +88,10 @@ function showControls(state, range) {
   showTime(endInput, range.end);
   getElement("custom-range").hidden = state.since > 0;
   liveButton.setAttribute("aria-pressed", state.isLive);
+  const isStartPage = state.view === "logs" && state.query.trim() === "";
+  getElement("home").setAttribute("aria-current", isStartPage);
   for (const view of views) {
-    getElement(`${view}-tab`).setAttribute("aria-current", view === state.view);
+    getElement(`${view}-tab`).setAttribute("aria-current", view === state.view && !isStartPage);
     getElement(`${view}-view`).hidden = view !== state.view;
   }
 }
@@ -132,7 +134,9 @@ function showState({ allowsPartial = false, position } = {}) {
     liveButton.setAttribute("aria-pressed", false);
   });
   showLabels(search, (name, value) => {
-    navigate({ query: setMatcher(convertToLogql(readControls().query), name, value) });
+    // search.query also has the filters of a search in metadata.
+    const { query } = readControls();
+    navigate({ query: setMatcher(query === state.query ? search.query : convertToLogql(query), name, value) });
     collapseLabelsIfNarrow();
     queryInput.focus();
   });
@@ -142,10 +146,22 @@ function showState({ allowsPartial = false, position } = {}) {
 function navigate(changes = {}) {
   savePosition();
   writeState({ ...readState(), ...readControls(), line: null, ...changes });
+  const focused = document.activeElement;
   showState();
+  // The keyboard would otherwise start again at the header.
+  if (!focused.isConnected) getElement("search-status").focus({ preventScroll: true });
 }
 
-for (const view of views) getElement(`${view}-tab`).addEventListener("click", () => navigate({ view }));
+getElement("home").addEventListener("click", () =>
+  navigate({ view: "logs", query: "", isLive: false, breakdown: undefined }),
+);
+for (const view of views) {
+  // Without a query, the view "logs" would be the start page.
+  const listsAllLines = () => view === "logs" && queryInput.value.trim() === "";
+  getElement(`${view}-tab`).addEventListener("click", () =>
+    navigate({ view, ...(listsAllLines() && { query: allStreams }) }),
+  );
+}
 liveButton.addEventListener("click", () => navigate({ isLive: !readState().isLive }));
 getElement("allow-partial").addEventListener("click", () => showState({ allowsPartial: true }));
 sinceSelect.addEventListener("change", () => navigate());

@@ -39,7 +39,7 @@ export async function fetchNextPage(api, { parameters, cursor }, maxSize) {
 export const countKeptEntries = (entries, page) =>
   page.parameters.rewind ? entries.findIndex((entry) => entry.timestamp === entries.at(-1).timestamp) : entries.length;
 
-const isLastPage = (page) => page.result.reduce((count, { values }) => count + values.length, 0) < page.limit;
+export const isLastPage = (page) => page.result.reduce((count, { values }) => count + values.length, 0) < page.limit;
 
 /** Returns entries, whose last page is lastPage, with those of the following pages, up to maxCount in all. */
 export async function fetchRemainingEntries(api, { entries, lastPage }, maxCount) {

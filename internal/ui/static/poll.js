@@ -9,7 +9,11 @@ export async function pollView(view, interval, signal, fetchContent) {
       throw error;
     });
     errorElement.textContent = "";
+    const { href } = container.contains(document.activeElement) ? document.activeElement : {};
+    const listLinks = () => [...container.querySelectorAll("a")].filter((link) => link.href === href);
+    const focusedIndex = listLinks().indexOf(document.activeElement);
     container.replaceChildren(...content);
+    (listLinks()[focusedIndex] ?? listLinks()[0])?.focus({ preventScroll: true });
   };
   container.replaceChildren();
   errorElement.textContent = "";

@@ -62,11 +62,23 @@ function createStateBadge(node) {
 
 const createLoadMeter = (fraction, text) => createMeter(fraction, text, fraction > 0.85 ? "error" : "debug");
 
-function createNodeCells(node, color) {
+/** Returns the cell for the rate of the counter name. It has no value at the first poll, or after a restart. */
+function createRate(node, previous, name) {
+  const rate = previous?.reachable ? (1000 * (node[name] - previous[name])) / (node.time - previous.time) : Number.NaN;
+  if (!(rate >= 0)) return "–";
+  const text = `${formatBytes(rate)}/s`;
+  return rate > 0 && name === "refused_bytes" ? createBadge(text, "error") : text;
+}
+
+function createNodeCells(node, previous, color) {
   const load = [
     createLoadMeter(node.cpu_load, `${Math.round(node.cpu_load * 100)}% of ${formatCount(node.cpu_count, "core")}`),
-    createLoadMeter(node.memory_bytes / node.memory_limit_bytes, formatBytes(node.memory_bytes)),
+    createLoadMeter(
+      node.memory_bytes / node.memory_limit_bytes,
+      `${formatBytes(node.memory_bytes)} of ${formatBytes(node.memory_limit_bytes)}`,
+    ),
     formatBytes(node.backlog_bytes),
+    ...["accepted_bytes", "refused_bytes"].map((name) => createRate(node, previous, name)),
   ];
   return [
     createElement("span", { class: `swatch color-${color}`, title: node.http_address }, node.id),
@@ -88,14 +100,21 @@ function createWarning({ bucket_error: bucketError, partitions }) {
   return createElement("p", { class: "error", role: "alert" }, warnings.filter(Boolean).join("\n"));
 }
 
-function createContent(ring) {
+function createContent(ring, previousNodes) {
   const nodeColors = new Map(ring.nodes.map((node, index) => [node.id, getPaletteColor(index)]));
-  const titles = ["Node", "Zone", "Roles", "State", "Replicas", "CPU", "Memory", "Unflushed"];
-  const rows = ring.nodes.map((node) => createNodeCells(node, nodeColors.get(node.id)));
+  const titles = ["Node", "Zone", "Roles", "State", "Replicas", "CPU", "Memory", "Unflushed", "Accepted", "Refused"];
+  const rows = ring.nodes.map((node) => createNodeCells(node, previousNodes.get(node.id), nodeColors.get(node.id)));
   return [createWarning(ring), createRingSummary(ring), createDiagram(ring, nodeColors), createTable(titles, rows)];
 }
 
-export const followRing = (api) =>
-  pollView("ring", refreshInterval, api.signal, async () =>
-    createContent(await api.fetchJson("admin/ring", { timeout: requestTimeout })),
-  );
+export function followRing(api) {
+  let previousNodes = new Map();
+  return pollView("ring", refreshInterval, api.signal, async () => {
+    const time = performance.now();
+    const ring = await api.fetchJson("admin/ring", { timeout: requestTimeout });
+    for (const node of ring.nodes) node.time = time;
+    const content = createContent(ring, previousNodes);
+    previousNodes = new Map(ring.nodes.map((node) => [node.id, node]));
+    return content;
+  });
+}

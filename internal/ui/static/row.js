@@ -32,12 +32,15 @@ export function getEntryId(entry) {
   return [timestamp, ...texts.map(hashText)].join("-");
 }
 
-export function createRowCells(entry) {
+/** The last cell is the line, which ends after maxLength characters. */
+export function createRowCells(entry, maxLength) {
   const level = getLevel({ ...entry.labels, ...entry.fields });
+  const service = entry.labels.service_name ?? "";
   const cells = [
     createElement("time", {}, formatPreciseTime(toMilliseconds(entry.timestamp))),
     createElement("span", { class: "level" }, level === "unknown" ? "" : level),
-    createElement("span", { class: "line" }, removeTerminalSequences(entry.line)),
+    createElement("span", { class: "service", title: service }, service),
+    createElement("span", { class: "line" }, removeTerminalSequences(entry.line).slice(0, maxLength)),
   ];
   return { className: `color-${level}`, cells };
 }

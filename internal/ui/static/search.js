@@ -6,12 +6,15 @@ import { showChart } from "./chart.js";
 import { createButton, createElement, createNotice, getElement, reportFailure } from "./dom.js";
 import { createLogDownloadButtons, createMetricDownloadButton } from "./download.js";
 import { createRowFactory } from "./entries.js";
+import { fetchFieldList } from "./fields.js";
 import { formatBytes, formatCount, formatNumber, toMilliseconds } from "./format.js";
 import { appendStage, buildTextSearch, splitLevelFilter } from "./logql.js";
+import { buildFullMetadataSearch, isId, searchMetadata } from "./metadata_search.js";
 import { countKeptEntries, fetchNextPage, fetchPage } from "./pages.js";
 import { fetchPatternTable } from "./patterns.js";
 import { findRow, openRow, restorePosition } from "./position.js";
 import { buildMetricChart, chooseSteps, fetchMatrix, fetchVolumeChart, maxSeriesCount } from "./series.js";
+import { fetchServices, showServices } from "./services.js";
 import { formatStateUrl } from "./state.js";
 import { followTail } from "./tail.js";
 
@@ -28,7 +31,10 @@ const loadMoreButton = getElement("load-more");
 const pageErrorElement = getElement("load-more-error");
 const actionsElement = getElement("search-actions");
 const actionStatusElement = getElement("action-status");
-const patternsElement = getElement("patterns");
+const breakdownViews = {
+  patterns: { title: "Patterns", placeholder: "Detecting patterns…", fetchContent: fetchPatternTable },
+  fields: { title: "Fields", placeholder: "Detecting fields…", fetchContent: fetchFieldList },
+};
 
 function showNotice(title, text, className = "notice") {
   noticeElement.className = className;
@@ -44,7 +50,7 @@ function getLinkRange({ since, range }, { resultType, result }) {
 
 /** The clipboard needs HTTPS and a permission, so the link is also shown. */
 async function copyLink(search, range) {
-  const state = { ...search, ...range, since: 0, tenant: search.getTenant() };
+  const state = { ...search, ...range, query: search.typedQuery, since: 0, tenant: search.getTenant() };
   const { href } = new URL(formatStateUrl(state), location.href);
   const field = createElement("input", { readonly: "", value: href, "aria-label": "Link with a fixed range" });
   actionStatusElement.replaceChildren(field);
@@ -66,14 +72,14 @@ function formatStatistics({ summary }) {
 }
 
 function showMetricResult(search, { result, stats }, steps) {
-  const limitText = result.length > maxSeriesCount ? `, of which the first ${maxSeriesCount} are drawn` : "";
+  const limitText =
+    result.length > maxSeriesCount ? `, of which the ${maxSeriesCount} with the highest peaks are drawn` : "";
   statusElement.textContent = `${formatNumber(result.length)} series${limitText} · ${formatStatistics(stats)}`;
   actionsElement.append(createMetricDownloadButton(search, result));
-  if (
-    noticeElement.childElementCount === 0 &&
-    result.some(({ values }) => values.some(([, text]) => text.endsWith("Inf")))
-  ) {
-    showNotice("Some values are infinite", "They are not drawn. The tooltip and the download have them.", "warning");
+  const hasValue = (suffix) => result.some(({ values }) => values.some(([, text]) => text.endsWith(suffix)));
+  const kinds = [hasValue("Inf") && "infinite", hasValue("NaN") && "not a number"].filter(Boolean).join(" or ");
+  if (noticeElement.childElementCount === 0 && kinds) {
+    showNotice(`Some values are ${kinds}`, "They are not drawn. The tooltip and the download have them.", "warning");
   }
   showZoomableChart(search, buildMetricChart(result, search.range, steps));
   if (search.position) restorePosition(search.position);
@@ -105,6 +111,8 @@ async function showLines(search, list) {
     const added = decodeEntries(page.result);
     entries.push(...added);
     entriesElement.append(...added.map(createRow));
+    const hasOtherService = ({ labels }) => labels.service_name !== entries[0].labels.service_name;
+    entriesElement.classList.toggle("has-services", entries.some(hasOtherService));
     loadMoreButton.hidden = added.length < page.limit;
     const lineCount = formatCount(entries.length, "line");
     statusElement.textContent = `${loadMoreButton.hidden ? "" : "Newest "}${lineCount} · ${formatStatistics(page.stats)}`;
@@ -146,25 +154,29 @@ async function showLinkedRow(row) {
   row.scrollIntoView({ block: "nearest" });
 }
 
-async function showPatterns(search) {
-  statusElement.textContent = "Patterns come from a sample of the lines, so rare ones may be missing";
-  patternsElement.textContent = "Detecting patterns…";
-  await reportFailure(patternsElement, async () => {
-    patternsElement.replaceChildren(await fetchPatternTable(search));
+async function showBreakdown(search) {
+  const container = getElement(search.breakdown);
+  const { placeholder, fetchContent } = breakdownViews[search.breakdown];
+  container.replaceChildren(createElement("p", { class: "placeholder panel" }, placeholder));
+  await reportFailure(container, async () => {
+    container.replaceChildren(...(await fetchContent(search)));
     if (search.position) await restorePosition(search.position);
   });
 }
 
 async function showLogResult(search, firstPage) {
-  const { showsPatterns, navigate } = search;
-  actionsElement.prepend(
-    createButton("Patterns", () => navigate({ showsPatterns: !showsPatterns }), { "aria-pressed": showsPatterns }),
-  );
+  const { breakdown, navigate } = search;
+  const createToggle = ([name, { title }]) =>
+    createButton(title, () => navigate({ breakdown: name === breakdown ? undefined : name }), {
+      "aria-pressed": name === breakdown,
+    });
+  actionsElement.prepend(...Object.entries(breakdownViews).map(createToggle));
   const list = { entries: decodeEntries(firstPage.result), lastPage: firstPage };
   actionsElement.append(...createLogDownloadButtons(search, list));
   await Promise.all([
     reportFailure(chartElement, () => showVolumeChart(search)),
-    showsPatterns ? showPatterns(search) : showLines(search, list),
+    breakdown && showBreakdown(search),
+    showLines(search, list),
   ]);
 }
 
@@ -197,9 +209,12 @@ async function waitForAnswer(answer, { api: { signal }, query, navigate }) {
   }
 }
 
+const isTextSearch = ({ query, typedQuery }) => !query.endsWith(typedQuery.trim()) && query !== typedQuery;
+
 /** Text that finds nothing may be a query with a mistake, so the notice has its parse error. */
-async function showEmptyResult({ api, query, typedQuery }) {
-  if (query.endsWith(typedQuery)) return showNotice("No results", "Nothing matches the query in this time range.");
+async function showEmptyResult(search) {
+  const { api, typedQuery } = search;
+  if (!isTextSearch(search)) return showNotice("No results", "Nothing matches the query in this time range.");
   let cause = "";
   if (/[{}|=([]/.test(typedQuery)) {
     await api.fetchData("format_query", { query: typedQuery }).catch((error) => {
@@ -211,16 +226,53 @@ async function showEmptyResult({ api, query, typedQuery }) {
   else showNotice("No results", "No line in this time range contains this text.");
 }
 
+/** Extends search, whose first page is textPage, to the lines with its text in metadata. Returns the new first page. */
+async function includeMetadata(search, textPage) {
+  const { api, query: textQuery, range, navigate } = search;
+  const { query, names } = await searchMetadata(search, textPage).catch((error) => {
+    api.signal.throwIfAborted();
+    const cause = `the search in metadata failed: ${error.message}`;
+    warningElement.textContent = `Only the text of lines was searched, since ${cause}`;
+    return {};
+  });
+  if (names) {
+    const searched = names.length > 0 ? `the lines and the metadata ${names.join(", ")}` : "the lines";
+    const searchAll = () => navigate({ query: buildFullMetadataSearch(search.typedQuery.trim()) });
+    actionStatusElement.append(
+      `This range is large, so only ${searched} were searched.`,
+      createButton("Search all metadata (slow)", searchAll),
+    );
+  }
+  if (!query) return textPage;
+  Object.assign(search, { query, highlightedQuery: textQuery });
+  return fetchPage(api, { query, ...encodeRange(range) });
+}
+
+async function showStartPage(search) {
+  const result = await waitForAnswer(fetchServices(search), search);
+  if (result.services.length === 0) {
+    return showNotice("No logs in this time range", "Choose a longer range, or push lines to /loki/api/v1/push.");
+  }
+  const serviceCount = formatCount(result.services.length, "service");
+  statusElement.textContent = `${serviceCount} · Changes are from the preceding period of the same length`;
+  await showServices(search, result, chartElement, getElement("services"));
+  if (search.position) await restorePosition(search.position);
+}
+
 async function runSearch(search) {
   const { api, query, range, isLive } = search;
   if (range.end <= range.start) throw new Error("The end of the time range must be after its start.");
+  if (query.trim() === "") return showStartPage(search);
   const defaultSteps = chooseSteps(search);
   // A tail starts with a query too, because a browser hides the reason for a refused WebSocket.
   const answer =
-    isLive || Number.isFinite(defaultSteps.window)
+    (isLive && !isTextSearch(search)) || Number.isFinite(defaultSteps.window)
       ? fetchMatrix(search)
       : fetchPage(api, { query, ...encodeRange(defaultSteps), step: `${defaultSteps.step}ms` });
-  const data = await waitForAnswer(answer, search);
+  let data = await waitForAnswer(answer, search);
+  if (isTextSearch(search) && (isId(search.typedQuery.trim()) || data.result.length === 0)) {
+    data = await waitForAnswer(includeMetadata(search, data), search);
+  }
   const steps = data.steps ?? defaultSteps;
   const isLogQuery = data.resultType === "streams";
   if (isLive && !isLogQuery) throw new Error("Live mode needs a log query, not a metric query.");
@@ -245,10 +297,9 @@ export function showWarning(warning) {
 /** Returns when nothing more will be shown for search. urlError, unless it is empty, is shown in its place. */
 export async function showSearch(search, urlError) {
   for (const element of document.querySelectorAll("[data-result]")) element.replaceChildren();
+  entriesElement.classList.remove("has-services");
   loadMoreButton.hidden = true;
   partialButton.hidden = true;
   if (urlError) errorElement.textContent = urlError;
-  else if (search.query.trim() === "")
-    showNotice("Search your logs", "Type a word, an ID or a LogQL query and press Enter, or select a label value.");
   else await reportFailure(errorElement, () => runSearch(search));
 }

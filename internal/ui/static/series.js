@@ -10,6 +10,8 @@ const defaultStepCount = 250;
 const maxRequestStepCount = 11_000;
 const maxStepCount = 4 * maxRequestStepCount;
 const paletteSize = 8;
+/** The last color of the palette is gray, and stands for all further series. */
+export const coloredSeriesCount = paletteSize - 1;
 export const maxSeriesCount = 100;
 
 /** Returns the suffix of a CSS class color-*. */
@@ -61,24 +63,33 @@ export async function fetchMatrix(search) {
 
 const listTimes = (start, step, length) => Array.from({ length }, (_, index) => start + index * step);
 
-const getPointIndex = (seconds, start, step) => Math.round((seconds * 1000 - start) / step);
+export const getPointIndex = (seconds, start, step) => Math.round((seconds * 1000 - start) / step);
 
-/** Returns the line chart of a matrix result. The legend shows the last value of each series, and when it has ended. */
+/** Returns the largest absolute value of samples that can be drawn. */
+const findPeak = (samples) => samples.reduce((peak, [, text]) => Math.max(peak, Math.abs(text) || 0), 0);
+
+/**
+ * Returns the line chart of a matrix result. The legend shows the last value of each series, and when it has ended. If
+ * the series outnumber the colors, those with the highest peaks come first.
+ */
 export function buildMetricChart(matrix, range, { start, end, step }) {
   const times = listTimes(start, step, Math.floor((end - start) / step) + 1);
-  const series = matrix.slice(0, maxSeriesCount).map(({ metric, values: samples }, seriesIndex) => {
+  const ranked = matrix.map((item) => ({ ...item, peak: matrix.length > paletteSize ? findPeak(item.values) : 0 }));
+  ranked.sort((first, second) => second.peak - first.peak);
+  const series = ranked.slice(0, maxSeriesCount).map(({ metric, values: samples }, seriesIndex) => {
     const values = [];
     for (const [seconds, text] of samples) {
       values[getPointIndex(seconds, start, step)] = parseSampleValue(text);
     }
     const endTime = values.length < times.length ? times[values.length - 1] : undefined;
-    return { name: formatLabels(metric), color: getPaletteColor(seriesIndex), values, summary: values.at(-1), endTime };
+    const color = Math.min(seriesIndex, coloredSeriesCount);
+    return { name: formatLabels(metric), color, values, summary: values.at(-1), endTime };
   });
   return { range, series, times, isStacked: false };
 }
 
-/** Returns the histogram of a log query by level. Its bars cover exactly the range, so its totals are exact. */
-export async function fetchVolumeChart({ api, query, range }) {
+/** Returns {step, steps, times} for bars that divide range: their width, parameters of query_range and starts. */
+export function planBars(range) {
   const duration = range.end - range.start;
   const barCount = duration % 60 === 0 ? 60 : 50;
   const step = duration / barCount;
@@ -89,6 +100,12 @@ export async function fetchVolumeChart({ api, query, range }) {
     // As a float of seconds, a step of months is inexact by some nanoseconds.
     step: Number.isInteger(step) ? `${step}ms` : step / 1000,
   };
+  return { step, steps, times: listTimes(range.start, step, barCount) };
+}
+
+/** Returns the histogram of a log query by level. Its totals are exact. */
+export async function fetchVolumeChart({ api, query, range }) {
+  const { step, steps, times } = planBars(range);
   const fetchCounts = async (grouping) =>
     (await api.fetchData("query_range", { query: buildVolumeQuery(query, step, grouping), ...steps })).result;
   let result = await fetchCounts("detected_level");
@@ -113,6 +130,5 @@ export async function fetchVolumeChart({ api, query, range }) {
       item.summary += Number(text);
     }
   }
-  const times = listTimes(range.start, step, barCount);
   return { range, series: series.filter((item) => item.summary > 0), times, isStacked: true };
 }

@@ -1,10 +1,12 @@
 // The page's state, which is exactly what its URL holds. The token is not part of it.
 //
-// A state is {view, tenant, query, isLive, showsPatterns, line, since, start, end}. The time range is the last `since`
+// A state is {view, tenant, query, isLive, breakdown, line, since, start, end}. The time range is the last `since`
 // seconds or, if `since` is 0, from `start` to `end` in Unix milliseconds. `line` is the ID of a row to open. `query` is
 // LogQL or text, as it was typed. readState adds `error`, which describes an invalid range and is otherwise empty.
+// `breakdown` is one of breakdowns, or undefined.
 
 export const views = ["logs", "alerts", "usage", "ring"];
+export const breakdowns = ["patterns", "fields"];
 const defaultSince = 900;
 
 const timePattern = /^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,3}0*)?)?(Z|[+-]\d\d:\d\d)?)?$/i;
@@ -37,7 +39,7 @@ export function readState() {
     tenant: parameters.get("tenant") ?? "",
     query: parameters.get("query") ?? "",
     isLive: parameters.has("live"),
-    showsPatterns: parameters.has("patterns"),
+    breakdown: breakdowns.find((name) => parameters.has(name)),
     line: parameters.get("line"),
     since: isFixed ? 0 : relativeSince,
     start,
@@ -56,7 +58,7 @@ export function formatStateUrl(state) {
     since: state.since,
     start: !state.since && new Date(state.start).toISOString(),
     end: !state.since && new Date(state.end).toISOString(),
-    patterns: state.showsPatterns && "1",
+    [state.breakdown]: state.breakdown && "1",
     line: state.line,
   };
   return `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;

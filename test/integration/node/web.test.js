@@ -35,7 +35,7 @@ test("labels and fields narrow the query, and the URL restores it", async (conte
   const page = await openPage(context, {});
   await page.getByText("This tenant has no logs in the time range.").waitFor();
   await enterText(page, "Tenant", "browse");
-  await page.getByRole("button", { name: "web" }).click();
+  await page.locator("aside").getByRole("button", { name: "web" }).click();
   await waitForTexts(page, ".line", ["web"]);
   await page.getByRole("button", { name: "api" }).click();
   await page.locator("aside summary", { hasText: "env" }).click();
@@ -134,6 +134,11 @@ test("a metric query is drawn as a chart", async (context) => {
 test("errors and empty results are explained", async (context) => {
   const page = await openPage(context, { query: '{app="a"} |=' });
   await page.getByRole("alert").getByText("parse error at line 1").waitFor();
+  await enterText(page, "LogQL query", '{app="a"} | line_format "{{.a"');
+  await page
+    .getByRole("alert")
+    .getByText(/line 1, col 25: .*unclosed action/)
+    .waitFor();
   await enterText(page, "LogQL query", '{app="missing"}');
   await page.getByText("No results").waitFor();
   await waitForTexts(page, "#search-error", [""]);
@@ -180,7 +185,17 @@ test("the ring view shows each node's state and load", async (context) => {
   await waitForTexts(page, "td:first-child", ["node-0", "node-1", "node-2"]);
   await waitForTexts(page, ".badge", ["active", "active", "active"]);
   const cells = await page.locator("tbody tr:first-child td").allTextContents();
-  assert.match(cells.join("|"), /^node-0\|zone-a\|all\|active\|3\|\d+% of \d+ cores?\|[\d.]+ MiB\|[\d.]+ \w+$/);
+  assert.match(
+    cells.slice(0, -2).join("|"),
+    /^node-0\|zone-a\|all\|active\|3\|\d+% of \d+ cores?\|[\d.]+ MiB of [\d.]+ \w+\|[\d.]+ \w+$/,
+  );
+  const hasRate = () => page.locator("td:nth-last-child(2)", { hasText: /^[1-9].*B\/s$/ }).count();
+  for (let index = 0; !(await hasRate()); index++) {
+    assert.ok(index < 300, "no node has an accepted rate");
+    await pushStream({ tenant: "ring-rate" }, { app: "a" }, [[index, "x".repeat(1000)]]);
+    await page.waitForTimeout(100);
+  }
+  await waitForTexts(page, "td:last-child", Array(3).fill("0 B/s"));
   const rotations = await page.locator(".arc").evaluateAll((arcs) => arcs.map((arc) => arc.getAttribute("transform")));
   assert.deepEqual(
     rotations,

@@ -37,7 +37,7 @@ test("a search on a silent node warns, and then fails", async (context) => {
 test("the labels of a tenant are removed when another is entered", async (context) => {
   await pushStream({ tenant: "first" }, { app: "private" }, [[0, "line"]]);
   const page = await openPage(context, { tenant: "first" });
-  await page.getByRole("button", { name: "private" }).waitFor();
+  await page.locator("aside").getByRole("button", { name: "private" }).waitFor();
   await page.route("**/labels", neverRespond);
   await enterText(page, "Tenant", "second");
   await waitForTexts(page, "#labels", ["Loading…"]);

@@ -208,7 +208,7 @@ test("a firing alert links to its chart", async (context) => {
   const rule = {
     alert: "AnyLine",
     expr: `sum by (app) (count_over_time(${query}[1h]))`,
-    annotations: { summary: "<b>text</b>" },
+    annotations: { a: "https://runbooks.example/a", b: "javascript:alert(1)", summary: "<b>text</b>" },
   };
   const headers = { "X-Scope-OrgID": "alerts" };
   const body = JSON.stringify({ name: "group", interval: "1s", rules: [rule] });
@@ -219,7 +219,12 @@ test("a firing alert links to its chart", async (context) => {
   const page = await openPage(context, { tenant: "alerts", view: "alerts" });
   // A change of visibility refreshes the view.
   await page.evaluate(() => setInterval(() => document.dispatchEvent(new Event("visibilitychange")), 500));
-  const link = page.getByRole("row", { name: /^firing AnyLine .*<b>text<\/b> 1 / }).getByRole("link");
+  const links = page.getByRole("row", { name: /^firing AnyLine .*<b>text<\/b> 1 / }).getByRole("link");
+  const link = links.first();
+  await link.focus();
+  assert.deepEqual(await links.allTextContents(), ["AnyLine", "https://runbooks.example/a"]);
+  await page.waitForFunction((shown) => !shown.isConnected, await link.elementHandle());
+  await waitForTexts(page, ":focus", ["AnyLine"]);
   await page.goto(`${HEADER_NODE_URL}/${await link.getAttribute("href")}`);
   await waitForTexts(page, "#chart > .legend li", ['{app="a"}1']);
 });

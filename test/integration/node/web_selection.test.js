@@ -38,7 +38,8 @@ test("Exclude and Show affect only the lines of their row", async (context) => {
   const failure = "processing order 7 failed: ERROR card declined";
   await pushLines(tenant, [...createLines(20, (index) => `processing order ${index}`), failure, "4bf92f35"]);
   const page = await openPage(context, { tenant, query, patterns: 1 });
-  const findRow = (pattern) => page.getByRole("row").filter({ has: page.getByText(pattern, { exact: true }) });
+  const findRow = (pattern) =>
+    page.getByRole("row").filter({ has: page.getByRole("cell", { name: pattern, exact: true }) });
   await findRow("processing order <_>").getByRole("button", { name: "Exclude" }).click();
   await waitForTexts(page, "#chart > .legend li", ["error1", "unknown1"]);
   await findRow("<_>").getByRole("button", { name: "Show" }).click();
@@ -392,7 +393,7 @@ test("Forward returns to the range of the last run, and an impossible date is re
   await clickButton(page, "Run");
   await waitForTexts(page, rowSelector, ["new"]);
   await page.goBack();
-  await page.getByText("Search your logs").waitFor();
+  await page.getByText("No logs in this time range").waitFor();
   await page.goForward();
   await waitForTexts(page, rowSelector, ["new"]);
   const invalidPage = await openPage(context, { query, start: "2027-02-30T00:00:00Z", end: "2027-03-03T00:00:00Z" });
@@ -405,7 +406,7 @@ test("Context and the link tell lines of one timestamp apart that differ only at
   await pushTies({ tenant }, lines);
   const page = await openPage(context, { tenant, query });
   const row = page.locator(".entry").nth(1);
-  const line = await row.locator(rowSelector).textContent();
+  const [line] = lines;
   await row.locator("summary time").click();
   await clickButton(page, "Context");
   await waitForTexts(page, '.neighbor[aria-current="true"] .line', [line]);
