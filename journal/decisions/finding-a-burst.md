@@ -11,7 +11,7 @@ The sample was the newest 500 lines of each tenth of the range. A burst of 5,400
 | --- | --- |
 | Every nth line, by a hash | Not built: it reads the whole range |
 | 32 slices of equal line counts, with one run at a random position in each. Steps with the lines of over two slices are counted again in 50 parts | Over 200 simulated positions of the burst: mean error −1.4%, RMS 6.5%, worst 16% |
-| Also count again the steps whose rate exceeds a neighbor's, which are the edges of a burst | −0.1%, 5.5%, 15%. Chosen |
+| Also count again the steps whose rate exceeds a neighbor's, which are the edges of a burst | +0.1%, 5.6%, 16%. Chosen |
 
 A request took 363–389 ms with the second option, and 255–485 ms before (four alternating runs). It makes 32 to 64 log queries in sequence instead of 10, so it will
 be slower on a large cluster, where it was not measured. The remaining error is that of the two slices at the edges of the burst, whose runs are inside it or not.

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/model"
 )
@@ -106,13 +107,12 @@ type Slice struct {
 	bins       Histogram
 }
 
-// PlanSlices divides h. Equal histograms have equal plans, so a repeated request has the same answer.
+// PlanSlices divides h. The positions of the runs are hashes of h, so a repeated request has the same answer.
 func (h Histogram) PlanSlices() (planned []Slice) {
 	totalCount, seed := h.sumLines(), uint64(0)
 	for _, current := range h {
 		seed = 31*seed + uint64(current.start) + uint64(current.lineCount)
 	}
-	random := rand.New(rand.NewPCG(seed, 0))
 	targetCount := max(totalCount, sampleLineCount) / sliceCount
 	for len(h) > 0 {
 		// A bin joins the slice if that brings the slice closer to targetCount.
@@ -125,7 +125,8 @@ func (h Histogram) PlanSlices() (planned []Slice) {
 		slice := Slice{LineLimit: int(limit), bins: h[:binCount]}
 		start, end := h[0].start, h[binCount-1].end
 		slice.TimeRanges = []model.TimeRange{{Min: start, Max: end - 1}}
-		if runStart := slice.bins.findTime(random.Float64() * lineCount); limit < lineCount && runStart > start {
+		fraction := float64(xxh3.HashSeed(nil, seed+uint64(len(planned)))>>11) / (1 << 53)
+		if runStart := slice.bins.findTime(fraction * lineCount); limit < lineCount && runStart > start {
 			slice.TimeRanges = []model.TimeRange{{Min: runStart, Max: end - 1}, {Min: start, Max: runStart - 1}}
 		}
 		planned, h = append(planned, slice), h[binCount:]
