@@ -25,10 +25,10 @@ const (
 // the kernel and the network, which no receiver can measure. It is safe for concurrent use.
 type Window struct {
 	minBytes    int64
-	targetDelay time.Duration
 	isForBursts bool
 
 	mutex                 sync.Mutex
+	targetDelay           time.Duration
 	limitBytes, heldBytes int64
 	// ordinaryBytes is the part of heldBytes that is not for oversized pushes.
 	ordinaryBytes int64
@@ -76,6 +76,16 @@ func NewBurstWindow(minBytes int64, targetDelay time.Duration) *Window {
 	w := NewWindow(minBytes, targetDelay)
 	w.isForBursts = true
 	return w
+}
+
+// SetTargetDelay changes the target. A lower one also removes the growth of the limit.
+func (w *Window) SetTargetDelay(targetDelay time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if targetDelay < w.targetDelay {
+		w.limitBytes = min(w.limitBytes, w.minBytes)
+	}
+	w.targetDelay = targetDelay
 }
 
 // GetUsage returns the limit and the number of waiting pushes.

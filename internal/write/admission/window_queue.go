@@ -117,6 +117,13 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	return index < 0
 }
 
+// RecordRefusal makes w overloaded for a refusal by another limit, which a long queue here would only turn into slow refusals.
+func (w *Window) RecordRefusal() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.overloadTime = time.Now()
+}
+
 // IsOverloaded reports whether w has refused a push recently.
 func (w *Window) IsOverloaded() bool {
 	w.mutex.Lock()

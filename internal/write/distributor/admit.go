@@ -14,9 +14,13 @@ import (
 
 // Bursting tenants have their own window, with a lower target. It therefore closes first, and the window of the other
 // tenants closes only if the traffic within baselines is itself too much (I9). The sizes are for each core.
+//
+// Publishing and searches keep the CPUs of a cluster with room busy too, which adds up to 150 ms to each push, and the backlog limit
+// finds a lack of CPU time. So the burst's target is low only while a link is full.
 const (
 	minBurstWindowBytes    = 512 << 10
-	burstTargetDelay       = 80 * time.Millisecond
+	burstTargetDelay       = 200 * time.Millisecond
+	fullLinkTargetDelay    = 80 * time.Millisecond
 	minBaselineWindowBytes = 2 << 20
 	baselineTargetDelay    = 400 * time.Millisecond
 	// maxWindowWait outlasts a full queue, so that few refusals are slow, and leaves the rest of pushTimeout for storing the push.
@@ -47,6 +51,7 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 			d.countRefusal(causeRate)
 		} else if d.exceedsBacklogLimit(j.state, burst) {
 			d.countRefusal(causeBacklog)
+			d.burstWindow.RecordRefusal()
 			err = errBacklogLimited
 		}
 	})
@@ -110,6 +115,15 @@ func (d *Distributor) selectWindow(burst admission.Burst) *admission.Window {
 		return d.burstWindow
 	}
 	return d.baselineWindow
+}
+
+// updateBurstTarget runs once in admission.UpdateInterval.
+func (d *Distributor) updateBurstTarget() {
+	targetDelay := burstTargetDelay
+	if d.lossDetector.Update(admission.ReadSegmentCounts()) {
+		targetDelay = fullLinkTargetDelay
+	}
+	d.burstWindow.SetTargetDelay(targetDelay)
 }
 
 // isSheddable reports whether j is excess under overload. A hedge of it would only displace another push.

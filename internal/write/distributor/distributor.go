@@ -90,6 +90,7 @@ type Distributor struct {
 	batcher                                    batcher
 	backpressure                               admission.Backpressure
 	aligner                                    aligner
+	lossDetector                               admission.LossDetector
 	// retries schedules the pushes that get errOverloaded.
 	retries       admission.RetrySchedule
 	runningPushes runningPushes
@@ -127,16 +128,20 @@ func New(config Config) *Distributor {
 	return d
 }
 
-// Run renews leases, keeps the connections of relays open, and discards the state of idle tenants until ctx is canceled.
+// Run renews leases, keeps the connections of relays open, watches for packet loss, and discards the state of idle tenants
+// until ctx is canceled.
 func (d *Distributor) Run(ctx context.Context) error {
 	sweep := time.NewTicker(sweepInterval)
 	defer sweep.Stop()
 	connect := time.Tick(connectionCycle / connectionStepCount)
+	sampleLoss := time.Tick(admission.UpdateInterval)
 	for connectionStep := 0; ; {
 		select {
 		case <-connect:
 			d.connectNextHops(connectionStep)
 			connectionStep++
+		case <-sampleLoss:
+			d.updateBurstTarget()
 		case state := <-d.renewals:
 			d.renewLeases(state)
 			wait.Sleep(ctx, renewalInterval)

@@ -90,6 +90,9 @@ func newMetrics(d *Distributor) metrics {
 			return float64(waiterCount)
 		})
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "packet_loss_ratio", Help: "Recent fraction of the sent TCP segments that were lost. Bursts yield early from 0.003.",
+	}, d.lossDetector.GetLossRatio)
 	if d.config.Registerer != nil {
 		d.config.Registerer.MustRegister(tenantCollector{d})
 	}
