@@ -55,9 +55,7 @@ type Config struct {
 	DiskLimit int64
 	// Policy sets when data is flushed and published. Zero fields take defaults.
 	Policy replica.Policy
-	// MinPartitionsForTasks, unless it is 0, is the size of a read set from which filtered searches send partition tasks. Their
-	// coordinator then handles no record. It is off because counts and objects still need their listings, and because the tasks
-	// have not run at the production load. Turn it on if that run shows a gain. See journal/decisions/partition-tasks.md.
+	// MinPartitionsForTasks, unless it is 0, is the size of a read set from which log searches send partition tasks.
 	MinPartitionsForTasks int
 	// AppendsPromptly keeps the records of larger pushes from waiting up to 20 ms for each other on a busy node.
 	AppendsPromptly bool

@@ -281,6 +281,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors, Versions: s.versions, Registerer: n.registry,
 	}, s.client)
 	replicas := quorum.NewClient(s.client, s.rings)
+	replicas.IsSlow = func(node model.Peer) bool { return s.peers.GetCondition(node) >= peer.Avoided }
 	s.firstArrivals = firstarrival.New(firstarrival.Config{
 		Bucket: s.bucket, ReadRetention: s.tenants.ReadRetention, ConfirmTime: s.clock.ConfirmTime, IsCollector: s.IsUsageOwner, Logger: s.logger,
 	})

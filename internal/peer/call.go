@@ -36,6 +36,8 @@ type Request[Target comparable] struct {
 	MinHedgeDelay, SizeTime time.Duration
 	// IsLate, if not nil, replaces those three fields, for a call that can be compared with concurrent ones.
 	IsLate func(elapsed time.Duration) bool
+	// SkipsHedgeBudget means that IsLate itself selects only a small part of the concurrent calls.
+	SkipsHedgeBudget bool
 	// IsSheddable means that a late attempt is not hedged. The call still moves on from a target that has failed.
 	IsSheddable bool
 	// IsRetryable reports whether another target might succeed after err.
@@ -114,7 +116,7 @@ func Call[Target comparable, Result any](
 		// A target that was avoided from the start was the best one.
 		condition := table.GetCondition(target)
 		hasFailed := condition == Unreachable || condition == Avoided && latest.startCondition < Avoided && nextCondition < Avoided
-		isExempt := isOverdue(elapsed) || table.copyState(target).wasEjected(time.Now())
+		isExempt := request.SkipsHedgeBudget || isOverdue(elapsed) || table.copyState(target).wasEjected(time.Now())
 		if nextCondition < Unreachable && (hasFailed || !request.IsSheddable && isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
 			startNext()
 		}

@@ -47,8 +47,10 @@ const (
 type testCluster struct {
 	deletions          atomic.Pointer[model.Deletions]
 	usesPartitionTasks atomic.Bool
-	// The next failingListingCount calls of ListPartition fail.
-	failingListingCount, combinedListingCount atomic.Int64
+	// beforePartitionListing, unless it is nil, may delay or fail each call of ListPartition.
+	beforePartitionListing atomic.Pointer[func(ctx context.Context, request quorum.PartitionRequest, self model.NodeID) error]
+	// combinedListingCount counts the rounds of partition tasks, and wholeListingCount the other listings of records.
+	combinedListingCount, wholeListingCount atomic.Int64
 
 	t         testing.TB
 	store     *buckettest.Memory
@@ -157,6 +159,13 @@ func (c *testCluster) setPhaseDivisor(divisor float64) {
 }
 
 func (c *testCluster) List(_ context.Context, _ string, timeRange model.TimeRange, maxRecords int, _ quorum.Cursor) (quorum.Listing, error) {
+	if maxRecords != quorum.NoRecords {
+		c.wholeListingCount.Add(1)
+	}
+	return c.listSources(timeRange, maxRecords)
+}
+
+func (c *testCluster) listSources(timeRange model.TimeRange, maxRecords int) (quorum.Listing, error) {
 	c.mutex.Lock()
 	listing := quorum.Listing{Ring: c.ring, PublishedThrough: c.publishedThrough, Marks: catalog.Marks{"test": c.publishCount}}
 	for _, record := range c.records {
@@ -177,7 +186,9 @@ func (c *testCluster) List(_ context.Context, _ string, timeRange model.TimeRang
 	if afterList != nil {
 		afterList()
 	}
-	if len(listing.Records) > maxRecords {
+	if maxRecords == quorum.NoRecords {
+		listing.Records = nil
+	} else if len(listing.Records) > maxRecords {
 		return quorum.Listing{}, quorum.TooManyRecordsError{RequiredLimit: len(listing.Records)}
 	}
 	return listing, nil

@@ -42,7 +42,7 @@ func newRandomWorld(t *testing.T, seed uint64) *randomWorld {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := &randomWorld{testCluster: newTestCluster(t, 4), random: random, timestampCount: choose[int64](random, 1, 4, 50, 3000)}
 	w.setPhaseDivisor(choose(random, 1, 1e2, 1e5))
-	w.usesPartitionTasks.Store(seed%3 == 0)
+	w.usesPartitionTasks.Store(seed%3 != 0)
 	var pushes [][]model.Run
 	streamCount, blockBytes := choose(random, 1, 5, 60), choose(random, 200, 1000, 0)
 	for arrival := range int64(60) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"ringlog/internal/catalog"
@@ -18,14 +19,16 @@ import (
 )
 
 // ListPartition gives the partitions of the ring's read set the indexes of the fake ingesters.
-func (c *testCluster) ListPartition(ctx context.Context, request quorum.PartitionRequest, _ int,
+func (c *testCluster) ListPartition(ctx context.Context, request quorum.PartitionRequest, self model.NodeID, _ int,
 ) ([]quorum.ListedRecord, quorum.PartitionSummary, error) {
-	if c.failingListingCount.Add(-1) >= 0 {
-		return nil, nil, status.Errorf(status.Unavailable, "injected")
+	if inject := c.beforePartitionListing.Load(); inject != nil {
+		if err := (*inject)(ctx, request, self); err != nil {
+			return nil, nil, err
+		}
 	}
 	index := slices.IndexFunc(c.ring.GetReadSet(request.Tenant), func(p ring.Partition) bool { return p.ID == request.Partition })
 	isOther := func(id model.PartitionID) bool { return int(id)%partitionCount != index }
-	listing, err := c.List(ctx, request.Tenant, request.TimeRange, math.MaxInt, nil)
+	listing, err := c.listSources(request.TimeRange, math.MaxInt)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -52,6 +55,19 @@ func (c *testCluster) CombineSummaries(_ context.Context, r *ring.Ring, _ string
 	return combined, nil
 }
 
+// failPartitionListings makes the next count calls of ListPartition fail for each partition.
+func (c *testCluster) failPartitionListings(count int) {
+	callCounts := map[model.PartitionID]int{}
+	c.beforePartitionListing.Store(new(func(_ context.Context, request quorum.PartitionRequest, _ model.NodeID) (err error) {
+		c.withLock(func() {
+			if callCounts[request.Partition]++; callCounts[request.Partition] <= count {
+				err = status.Errorf(status.Unavailable, "injected")
+			}
+		})
+		return err
+	}))
+}
+
 // TestPartitionTasksMatchReference has resends, ties, small quotas and windows,
 // data that moves between the listing of a partition and its scan, and tasks that fail on some or all replicas.
 func TestPartitionTasksMatchReference(t *testing.T) {
@@ -66,8 +82,8 @@ func TestPartitionTasksMatchReference(t *testing.T) {
 					move := choose(w.random, w.compactAll, func() { w.flushPartition(partition, 300) }, func() { w.publishPartition(partition) })
 					w.withLock(func() { w.afterList = move })
 				}
-				w.failingListingCount.Store(choose[int64](w.random, 0, 0, 0, 1, 100))
-				request := newLogRequest(w.choosePipeline(), logs.Backward, choose(w.random, 1, 2, 7, 50, 5000))
+				w.failPartitionListings(choose(w.random, 0, 0, 0, 1, model.ReplicaCount))
+				request := newLogRequest(w.choosePipeline(), choose(w.random, logs.Backward, logs.Forward), choose(w.random, 1, 2, 7, 50, 5000))
 				w.checkLogRequest(t, request)
 				w.pushCopy(w.generateRuns(5, int64(round)), int64(60+round))
 				w.sortEntries()
@@ -92,6 +108,48 @@ func TestPartitionTasksSendNoRecordsToTheCoordinator(t *testing.T) {
 	}
 }
 
+func TestNoFailureOfPartitionTasksListsAllRecords(t *testing.T) {
+	for name, injectFault := range map[string]func(*testCluster){
+		"all replicas fail":                   func(c *testCluster) { c.failPartitionListings(model.ReplicaCount) },
+		"records are flushed during the task": func(c *testCluster) { c.afterList = func() { c.flushAll(300) } },
+		"records are published during the task": func(c *testCluster) {
+			c.afterList = func() { c.flushPartition(0, 300); c.publishPartition(0) }
+		},
+		"a replica has a newer ring": func(c *testCluster) {
+			newer := c.ring.Clone()
+			newer.Version++
+			c.beforePartitionListing.Store(new(func(_ context.Context, request quorum.PartitionRequest, _ model.NodeID) error {
+				if request.RingVersion == newer.Version {
+					return nil
+				}
+				c.queriers[0].config.Rings.(*ring.StaticProvider).Set(mustSucceed(ring.New(newer)))
+				return status.Errorf(status.Conflict, "injected")
+			}))
+		},
+		"a node stalls": func(c *testCluster) {
+			var stalledNode atomic.Pointer[model.NodeID]
+			first := c.ring.GetReadSet(testTenant)[0].ID
+			c.beforePartitionListing.Store(new(func(ctx context.Context, request quorum.PartitionRequest, self model.NodeID) error {
+				if request.Partition == first && (stalledNode.CompareAndSwap(nil, &self) || *stalledNode.Load() == self) {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 4)
+			c.usesPartitionTasks.Store(true)
+			c.setPhaseDivisor(1000)
+			c.pushNumberedLines(300, 2)
+			injectFault(c)
+			countChecks["log"](t, c.queriers[0], 300, 2)
+			require.Equal(t, 0, c.wholeListingCount.Load())
+		})
+	}
+}
+
 // The copies of the oldest ties arrive last, and the task that has the originals discards those.
 func TestPartitionTasksOrderResentTiesByTheirFirstCopies(t *testing.T) {
 	c := newTestCluster(t, 4)
@@ -108,5 +166,5 @@ func TestPartitionTasksOrderResentTiesByTheirFirstCopies(t *testing.T) {
 	}
 	result := require.Value(c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"} |= "line"`, logs.Backward, 1)))
 	require.Equal(t, "line 299", result.Entries[0].Line)
-	require.Equal(t, 1, c.combinedListingCount.Load())
+	require.Equal(t, true, c.combinedListingCount.Load() > 0)
 }

@@ -31,6 +31,9 @@ const (
 
 // Client writes to and reads from quorums of replicas. It is safe for concurrent use.
 type Client struct {
+	// IsSlow, which may be nil, selects the nodes that a listing asks only if the others do not suffice. It is set before the first use.
+	IsSlow func(model.Peer) bool
+
 	environment Environment
 	rings       ring.Provider
 	incarnation model.Incarnation
@@ -241,7 +244,9 @@ const (
 )
 
 // readPartition returns the responses of a read quorum of p, in rank order. Under WithPartialListings, it may return fewer.
-func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partition, request listRequest) ([]listResponse, error) {
+// It asks the replica on the node preferred first, if there is one.
+func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partition, request listRequest, preferred model.NodeID,
+) ([]listResponse, error) {
 	encoded, err := transport.Marshal(request)
 	if err != nil {
 		return nil, err
@@ -255,6 +260,15 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 		machine := newReadQuorum(r.Version, p, known, func(rank int) bool {
 			outage.isUnhealthy[rank] = !c.environment.IsHealthy(getPeer(r, p, rank))
 			return !outage.isUnhealthy[rank]
+		})
+		machine.sortHealthyRanks(func(rank int) int {
+			switch {
+			case p.Replicas[rank] == preferred:
+				return -1
+			case c.IsSlow != nil && c.IsSlow(getPeer(r, p, rank)):
+				return 1
+			}
+			return 0
 		})
 		machine.survivorError = survivorError
 		getTimeout := func(rank int) time.Duration { return outage.getTimeout(rank, timeout) }

@@ -82,6 +82,9 @@ func (e TooManyRecordsError) Error() string {
 	return fmt.Sprintf("the listing needs a limit of %d records", e.RequiredLimit)
 }
 
+// NoRecords, as the maxRecords of List, selects a listing without its records.
+const NoRecords = -1
+
 // List reads a quorum of each partition in the tenant's read set. It returns a TooManyRecordsError if a replica has
 // more than its partition's equal share of maxRecords. If cursor is not nil, the listing omits its records, and has the
 // cursor for the next call.
@@ -119,7 +122,7 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 			MaxRecords: maxRecords / len(readSet), IsIncremental: cursor != nil, KnownIDs: cursor[readSet[index].ID],
 			IsLost: readSet[index].IsLost(),
 		}
-		responses[index], err = c.readPartition(ctx, r, &readSet[index], request)
+		responses[index], err = c.readPartition(ctx, r, &readSet[index], request, "")
 		return err
 	})
 	if err != nil {
@@ -139,13 +142,17 @@ func (c *Client) combineResponses(ctx context.Context, r *ring.Ring, tenant stri
 	var largestCount, expectedCount int
 	for _, partitionResponses := range responses {
 		partitionCount := 0
-		for _, response := range partitionResponses {
+		for index := range partitionResponses {
+			response := &partitionResponses[index]
+			if maxRecords == NoRecords {
+				response.RecordCount = 0
+			}
 			partitionCount = max(partitionCount, response.RecordCount)
 		}
 		largestCount = max(largestCount, partitionCount)
 		expectedCount += partitionCount
 	}
-	if largestCount > maxRecords/len(readSet) {
+	if largestCount > max(maxRecords/len(readSet), 0) {
 		return Listing{}, TooManyRecordsError{largestCount * len(readSet)}
 	}
 	listing := Listing{

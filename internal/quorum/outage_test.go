@@ -51,7 +51,7 @@ func (e *outageEnvironment) readPartition(ctx context.Context, t *testing.T) (fa
 	r := ringtest.NewRing(t, ringtest.NewNodes(3))
 	p := r.GetReadSet("acme")[0]
 	e.survivor, e.vote = p.Replicas[0], replica.Vote{IsReady: true, Generation: p.Generations[0]}
-	responses, err := NewClientWithEnvironment(e, nil, model.Incarnation{}).readPartition(ctx, r, &p, listRequest{})
+	responses, err := NewClientWithEnvironment(e, nil, model.Incarnation{}).readPartition(ctx, r, &p, listRequest{}, "")
 	return p.Replicas[1:], responses, err
 }
 

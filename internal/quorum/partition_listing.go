@@ -2,6 +2,8 @@ package quorum
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"ringlog/internal/catalog"
@@ -33,8 +35,9 @@ func CanDivideListing(r *ring.Ring, tenant string) bool {
 	return r.CheckReadable() == nil && !slices.ContainsFunc(r.GetReadSet(tenant), ring.Partition.IsLost)
 }
 
-// ListPartition reads a quorum of one partition. It fails if this node or a replica has a newer ring than request.
-func (c *Client) ListPartition(ctx context.Context, request PartitionRequest, maxRecords int,
+// ListPartition reads a quorum of one partition, which includes the replica on the node self if possible. It fails with
+// status.Conflict if this node or a replica has a newer ring than request.
+func (c *Client) ListPartition(ctx context.Context, request PartitionRequest, self model.NodeID, maxRecords int,
 ) ([]ListedRecord, PartitionSummary, error) {
 	r, err := c.waitForRing(ctx, request.RingVersion)
 	if err != nil {
@@ -48,9 +51,9 @@ func (c *Client) ListPartition(ctx context.Context, request PartitionRequest, ma
 	responses, err := c.readPartition(ctx, r, &partition, listRequest{
 		Partition: partition.ID, RingVersion: r.Version, Tenant: request.Tenant, TimeRange: request.TimeRange,
 		MaxRecords: maxRecords,
-	})
+	}, self)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, classifyNewerRing(err)
 	}
 	for _, response := range responses {
 		if response.RecordCount > maxRecords {
@@ -69,7 +72,7 @@ func (c *Client) ListPartition(ctx context.Context, request PartitionRequest, ma
 }
 
 // CombineSummaries returns the result of List without its records. summaries is parallel to the tenant's read set in r,
-// for which CanDivideListing is true.
+// for which CanDivideListing is true. It fails with status.Conflict if there is a newer ring.
 func (c *Client) CombineSummaries(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange,
 	summaries []PartitionSummary,
 ) (Listing, error) {
@@ -79,5 +82,50 @@ func (c *Client) CombineSummaries(ctx context.Context, r *ring.Ring, tenant stri
 			return Listing{}, err
 		}
 	}
-	return c.combineResponses(ctx, r, tenant, timeRange, 0, nil, responses)
+	listing, err := c.combineResponses(ctx, r, tenant, timeRange, NoRecords, nil, responses)
+	return listing, classifyNewerRing(err)
+}
+
+func classifyNewerRing(err error) error {
+	if _, isOutdated := errors.AsType[newerRingError](err); isOutdated {
+		return &status.Error{Code: status.Conflict, Cause: err}
+	}
+	return err
+}
+
+// Merge returns a listing with the objects of l and of earlier, whose manifest satisfies both. Neither has records or a
+// cursor, and earlier may be nil.
+func (l Listing) Merge(earlier *Listing) Listing {
+	if earlier == nil {
+		return l
+	}
+	type objectKey struct {
+		partition model.PartitionID
+		id        model.ID
+	}
+	isListed := make(map[objectKey]bool, len(l.Objects))
+	for _, object := range l.Objects {
+		isListed[objectKey{object.Partition, object.ID}] = true
+	}
+	l.Objects = slices.Concat(l.Objects, slices.DeleteFunc(slices.Clone(earlier.Objects), func(object ListedObject) bool {
+		return isListed[objectKey{object.Partition, object.ID}]
+	}))
+	l.PublishedThrough, l.Marks = max(l.PublishedThrough, earlier.PublishedThrough), mergeMarks(l.Marks, earlier.Marks)
+	if a, b := l.Requirement, earlier.Requirement; a != nil && b != nil && a.ManifestEpoch == b.ManifestEpoch {
+		l.Requirement = &catalog.Requirement{
+			MinVersion: max(a.MinVersion, b.MinVersion), Marks: mergeMarks(a.Marks, b.Marks), ManifestEpoch: a.ManifestEpoch,
+		}
+	} else {
+		l.Requirement = nil
+	}
+	return l
+}
+
+func mergeMarks(a, b catalog.Marks) catalog.Marks {
+	merged := make(catalog.Marks, len(a))
+	maps.Copy(merged, a)
+	for key, mark := range b {
+		merged[key] = max(merged[key], mark)
+	}
+	return merged
 }

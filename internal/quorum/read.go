@@ -59,6 +59,15 @@ func newReadQuorum(ringVersion uint64, p *ring.Partition, readyGenerations repli
 	}
 }
 
+// sortHealthyRanks makes the attempt ask the ranks with the least cost first. It must precede popRank.
+func (q *readQuorum) sortHealthyRanks(getCost func(rank int) int) {
+	var costs [model.ReplicaCount]int
+	for _, rank := range q.ranks {
+		costs[rank] = getCost(rank)
+	}
+	slices.SortStableFunc(q.ranks[:q.healthyCount], func(a, b int) int { return costs[a] - costs[b] })
+}
+
 // popRank returns the next rank to which the request is due, or noRank.
 func (q *readQuorum) popRank() int {
 	if q.sentCount == q.dueCount {

@@ -160,7 +160,10 @@ func (s *Server) listReplica(ctx context.Context, slot *sched.Slot, request list
 		// so it would make the listings of a large tenant quadratic in the size of the cluster.
 		response.Listing.Covered = nil
 	}
-	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
+	records := response.Listing.Records
+	if len(request.KnownIDs) > 0 {
+		records = slices.DeleteFunc(records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
+	}
 	response.Listing.Records = nil
 	response.RecordCount = len(records)
 	if len(records) > request.MaxRecords {

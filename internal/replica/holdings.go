@@ -55,6 +55,7 @@ type holdings struct {
 	// elements are never overwritten. Each class has its own queue, so that no flush scans a large tenant's backlog.
 	smallQueue, largeQueue []*Record
 	tenantRecords          map[string][]*Record
+	timeIndexes            map[string]timeIndex
 	lastStoreNumber        uint64
 	// largeRecordCounts counts the records with isLarge by tenant. It has no zero.
 	largeRecordCounts map[string]int
@@ -77,6 +78,7 @@ type holdings struct {
 func newHoldings() holdings {
 	return holdings{
 		records: map[model.ID]*Record{}, tenantRecords: map[string][]*Record{}, largeRecordCounts: map[string]int{},
+		timeIndexes:     map[string]timeIndex{},
 		placementCounts: map[uint64]int{},
 	}
 }
@@ -115,6 +117,7 @@ func (r *Replica) addRecord(record *Record) {
 	r.promoteRecord(record)
 	r.lastStoreNumber++
 	record.storeNumber = r.lastStoreNumber
+	r.timeIndexes[record.Tenant] = r.timeIndexes[record.Tenant].addLastRecord(r.tenantRecords[record.Tenant])
 	if timeOfDay, err := r.environment.GetTimeOfDay(); err == nil && record.TimeRange.Max > timeOfDay.UnixNano() {
 		record.futureLead = time.Duration(record.TimeRange.Max - timeOfDay.UnixNano())
 	}
@@ -162,6 +165,7 @@ func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 		r.tenantRecords[tenant] = removeRecords(slices.Clone(r.tenantRecords[tenant]), dropped, count)
 		if r.tenantRecords[tenant] == nil {
 			delete(r.tenantRecords, tenant)
+			delete(r.timeIndexes, tenant)
 		}
 	}
 }

@@ -44,21 +44,22 @@ func (r *Replica) PrepareListing(tenant string, timeRange model.TimeRange) func(
 		PublishMark: r.config.Generation<<32 | uint64(r.publishCount), Requirement: r.releases.getRequirement(tenant, timeRange.Min),
 	}
 	records, notices := r.tenantRecords[tenant], slices.Clone(r.notices)
-	return func() Listing { return completeListing(listing, records, notices, tenant, timeRange) }
-}
-
-func completeListing(listing Listing, records []*Record, notices []storedNotice, tenant string, timeRange model.TimeRange) Listing {
-	for _, record := range records {
-		if record.TimeRange.Overlaps(timeRange) {
-			listing.Records = append(listing.Records, record)
+	candidates := r.timeIndexes[tenant].findCandidates(timeRange)
+	return func() Listing {
+		for _, storeNumbers := range candidates {
+			for _, record := range storeNumbers.selectRecords(records) {
+				if record.TimeRange.Overlaps(timeRange) {
+					listing.Records = append(listing.Records, record)
+				}
+			}
 		}
-	}
-	for _, notice := range notices {
-		if section := notice.findSection(tenant); section != nil && section.TimeRange.Overlaps(timeRange) {
-			listing.Objects = append(listing.Objects, ListedObject{notice.Object.ID, *section})
+		for _, notice := range notices {
+			if section := notice.findSection(tenant); section != nil && section.TimeRange.Overlaps(timeRange) {
+				listing.Objects = append(listing.Objects, ListedObject{notice.Object.ID, *section})
+			}
 		}
+		return listing
 	}
-	return listing
 }
 
 // findSection returns the section of tenant, or nil.

@@ -21,6 +21,10 @@ const (
 	// far below that of Round: a line costs a search a hundred times as much until it is encoded, so searches that delay the
 	// encoding sustain their own overload.
 	Search
+	// Backlog continues a slot of class Search with Request.ScansBacklog that has computed for maxBacklogSearchTime. It is the only
+	// class that leaves slots idle. Encoding mostly waits for other nodes, so its weight does not protect it from searches that
+	// saturate all of them, and the cost of those searches grows with each delay of the encoding.
+	Backlog
 	// Publish is all other publishing.
 	Publish
 	// Scan is the work of heavy queries.
@@ -44,6 +48,7 @@ var classTable = [classCount]struct {
 	Flush:      {"flush", 65, 0},
 	Round:      {"round", 65, 0},
 	Search:     {"search", 20, 60 * time.Millisecond},
+	Backlog:    {"backlog", 10, 0},
 	Publish:    {"publish", 14, 0},
 	Scan:       {"scan", 5, 0},
 	Compaction: {"compaction", 6, 0},
@@ -52,6 +57,17 @@ var classTable = [classCount]struct {
 // getVirtualTime converts the slot time of c to the unit in which classes are compared.
 func (c Class) getVirtualTime(slotTime time.Duration) float64 {
 	return slotTime.Seconds() / classTable[c].weight
+}
+
+// backlogSlotDivisor gives the part of the slots that one tenant may hold in class Backlog.
+const backlogSlotDivisor = 4
+
+// getMaxTenantSlots returns the number of holders that one tenant may have in class c, on a node with slotCount slots.
+func (c Class) getMaxTenantSlots(slotCount int) int {
+	if c == Backlog {
+		return max(slotCount/backlogSlotDivisor, 1)
+	}
+	return slotCount
 }
 
 func (c Class) String() string { return classTable[c].name }

@@ -3,8 +3,8 @@
 //
 // A free slot goes to the waiting class with the least time in proportion to its weight, then to that class's tenant with
 // the fewest slots and the least time, then to that tenant's lowest Request.Priority and oldest acquisition. No slot is
-// free while anything waits, so a weight is a minimum share and never a limit. One tenant's tasks finish one after
-// another, so under overload the age of its waiters shows its backlog. That queueing delay is the node's only overload
+// free while anything but class Backlog waits, so a weight is a minimum share and never a limit. One tenant's tasks finish
+// one after another, so under overload the age of its waiters shows its backlog. That queueing delay is the node's only overload
 // signal. Unlike a CPU percentage, it is valid under a CPU quota and with stolen time.
 //
 // A holder never waits for anything else: not for I/O, memory, a cache load or a second slot. It reserves memory first,
@@ -33,6 +33,8 @@ type Request struct {
 	Tenant string
 	// Priority orders the waiters of one class and tenant, lowest first. In class Search it is a time in nanoseconds.
 	Priority int64
+	// ScansBacklog marks query work on a large tenant's records, which are not encoded yet. See class Backlog.
+	ScansBacklog bool
 }
 
 // Scheduler hands out slots. It is safe for concurrent use.
@@ -144,12 +146,13 @@ func (s *Scheduler) advanceClock() {
 	s.lastTick = tick
 }
 
-// findNextClass returns nil if nothing waits, apart from tenants that already have slotCount holders in the class.
+// findNextClass returns nil if nothing waits, apart from tenants that have all the holders that their class allows.
 func (s *Scheduler) findNextClass() (next *classState) {
 	for index := range s.classes {
 		state := &s.classes[index]
 		waiter := state.queue.GetNext()
-		if waiter != nil && waiter.GetTotalWeight() <= int64(s.slotCount) && (next == nil || state.virtualTime < next.virtualTime) {
+		if waiter != nil && waiter.GetTotalWeight() <= int64(Class(index).getMaxTenantSlots(s.slotCount)) &&
+			(next == nil || state.virtualTime < next.virtualTime) {
 			next = state
 		}
 	}

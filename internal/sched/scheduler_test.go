@@ -67,6 +67,21 @@ func TestSearchPrecedesRoundsForAsLongOnManyCores(t *testing.T) {
 	})
 }
 
+func TestLongScansOfABacklogLeaveMostSlotsIdle(t *testing.T) {
+	const slotCount = 8
+	runWithScheduler(t, slotCount, func(t *testing.T, scheduler *Scheduler) {
+		requests := slices.Repeat([]Request{{Class: Search, Tenant: "large", ScansBacklog: true}}, 2*slotCount)
+		shares := measureShares(t.Context(), scheduler, 10*time.Second, append(requests, Request{Class: Search, Tenant: "large"})...)
+		var backlogSlots float64
+		for _, share := range shares[:len(requests)] {
+			backlogSlots += share
+		}
+		if otherShare := shares[len(requests)]; backlogSlots < 2 || backlogSlots > 2.2 || otherShare < 0.95 {
+			t.Errorf("the scans of the backlog had %.2f slots, and another search %.2f; expected 2 and 1", backlogSlots, otherShare)
+		}
+	})
+}
+
 func TestShortSearchOvertakesTheLongOnesOfItsTenant(t *testing.T) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
 		newSearch := func() Request { return Request{Class: Search, Priority: time.Now().UnixNano()} }
@@ -96,7 +111,7 @@ func TestShares(t *testing.T) {
 			1, 0, []Request{{Class: Push}, {Class: Round}}, []float64{0.435, 0.565},
 		},
 		"tenants share equally, and serve their lowest priority first": {
-			1, 0, []Request{{Scan, "a", 2}, {Scan, "a", 1}, {Scan, "a", 3}, {Scan, "b", 9}}, []float64{0, 0.5, 0, 0.5},
+			1, 0, []Request{{Scan, "a", 2, false}, {Scan, "a", 1, false}, {Scan, "a", 3, false}, {Scan, "b", 9, false}}, []float64{0, 0.5, 0, 0.5},
 		},
 		"goroutines without a slot have a weight too": {1, 8 * time.Millisecond, []Request{{Class: Flush}}, []float64{0.5}},
 	} {
@@ -161,7 +176,7 @@ func TestQueueDelayShowsOnlyTheTenantWithABacklog(t *testing.T) {
 				t.Errorf("expected a delay for only the busy tenant, actual %s and %s", busy, quiet)
 			}
 		})
-		measureShares(t.Context(), scheduler, 2*time.Second, Request{Scan, "busy", 0}, Request{Scan, "busy", 0}, Request{Scan, "quiet", 0})
+		measureShares(t.Context(), scheduler, 2*time.Second, Request{Scan, "busy", 0, false}, Request{Scan, "busy", 0, false}, Request{Scan, "quiet", 0, false})
 	})
 }
 
@@ -187,8 +202,8 @@ func TestPauseIsNeitherUsageNorDelay(t *testing.T) {
 
 func TestHolderWithoutCheckpointsDelaysOnlyItsTenant(t *testing.T) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
-		slot, _ := scheduler.Acquire(t.Context(), Request{Scan, "stuck", 0})
-		if actual := measureShares(t.Context(), scheduler, time.Second, Request{Scan, "stuck", 0}, Request{Scan, "other", 0}); actual[0] > 0 || actual[1] < 0.95 {
+		slot, _ := scheduler.Acquire(t.Context(), Request{Scan, "stuck", 0, false})
+		if actual := measureShares(t.Context(), scheduler, time.Second, Request{Scan, "stuck", 0, false}, Request{Scan, "other", 0, false}); actual[0] > 0 || actual[1] < 0.95 {
 			t.Errorf("expected the shares 0 and 1, actual %v", actual)
 		}
 		slot.Release()

@@ -17,6 +17,8 @@ const (
 	networkWeight = 16
 	// maxSearchTime is the time after which a slot of class Search continues as Scan.
 	maxSearchTime = 500 * time.Millisecond
+	// maxBacklogSearchTime replaces it for Request.ScansBacklog. It suffices for some seconds of a partition's records.
+	maxBacklogSearchTime = 60 * time.Millisecond
 	// maxPushTime is the same for class Push. It is the cost of some megabytes, and keeps bodies that are costly for their size from
 	// having that class's weight.
 	maxPushTime = 20 * time.Millisecond
@@ -203,7 +205,9 @@ func (s *Slot) releaseIfHeld() {
 // unlocks the mutex while it waits.
 func (s *Slot) waitForTurn(ctx context.Context) error {
 	scheduler, class := s.scheduler, s.request.Class
-	if class == Search && s.computeTime > maxSearchTime {
+	if class == Search && s.request.ScansBacklog && s.computeTime > maxBacklogSearchTime {
+		class = Backlog
+	} else if class == Search && s.computeTime > maxSearchTime {
 		class = Scan
 	} else if class == Push && s.computeTime > maxPushTime {
 		class = HeavyPush
@@ -213,7 +217,8 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 	if state.queue.CountWaiters() == 0 {
 		state.virtualTime = max(state.virtualTime, scheduler.virtualTime-scheduler.getLead(class))
 	}
-	if s.tenant == nil && max(scheduler.heldCount, int(state.queue.FindTenant(s.request.Tenant).GetHeldWeight())) < scheduler.slotCount {
+	if s.tenant == nil && scheduler.heldCount < scheduler.slotCount &&
+		int(state.queue.FindTenant(s.request.Tenant).GetHeldWeight()) < class.getMaxTenantSlots(scheduler.slotCount) {
 		scheduler.heldCount++
 		s.epoch = scheduler.epoch
 		s.tenant = state.queue.Hold(s.request.Tenant, 1)

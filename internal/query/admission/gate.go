@@ -68,12 +68,23 @@ const (
 	overloadTime     = 20 * time.Second
 )
 
-// getPermitCount returns the permits of one class that any query may take, for a max_concurrent_queries of limit.
-func getPermitCount(limit int) int { return max(limit/8, minPermitCount) }
+// getPermitCount returns the permits of c that any query may take, for a max_concurrent_queries of limit. A narrow query mostly
+// waits for the slowest of its tenant's nodes, so a few of them keep no worker busy, and a refusal would cost about as much.
+func (c Class) getPermitCount(limit int) int {
+	if c == ClassNarrow {
+		return max(limit/2, minPermitCount)
+	}
+	return max(limit/8, minPermitCount)
+}
 
-// getMaxRunningCount returns the part of limit for one class. Each of the four classes that limit covers gets a
-// quarter. A class gets up to half of a small limit, since a quarter would leave the cluster idle.
-func getMaxRunningCount(limit int) int { return max(limit/4, min((limit+1)/2, minPermitCount)) }
+// getMaxRunningCount returns the part of limit for c: half for ClassNarrow, and a quarter for each other class. Those get up to
+// half of a small limit, since a quarter would leave the cluster idle.
+func (c Class) getMaxRunningCount(limit int) int {
+	if c == ClassNarrow {
+		return (limit + 1) / 2
+	}
+	return max(limit/4, min((limit+1)/2, minPermitCount))
+}
 
 // Gate admits the queries of all tenants on one node. It is safe for concurrent use.
 type Gate struct {
@@ -272,11 +283,11 @@ func (s *tenantState) takeNextWaiter(class Class) *Ticket {
 	if class != ClassRule {
 		limit, totalCount = s.limit, s.countRunningQueries()
 	}
-	if totalCount >= limit || state.runningCount >= getMaxRunningCount(limit) {
+	if totalCount >= limit || state.runningCount >= class.getMaxRunningCount(limit) {
 		return nil
 	}
 	mayStart := func(ticket *Ticket) bool {
-		return state.runningCount < getPermitCount(limit) || state.runningCountsByKind[ticket.kind] < maxReservedPerKind
+		return state.runningCount < class.getPermitCount(limit) || state.runningCountsByKind[ticket.kind] < maxReservedPerKind
 	}
 	var next *Ticket
 	for _, ticket := range slices.Backward(state.recentWaiters) {

@@ -49,6 +49,13 @@ func listAdmissionOrder(running *Ticket, waiters []*Ticket) (order []int) {
 	return order
 }
 
+func TestNarrowQueriesGetHalfOfTheLimitBesideSearches(t *testing.T) {
+	runWithGate(t, defaultLimit, func(t *testing.T, gate *Gate) {
+		require.Equal(t, minPermitCount, countAdmitted(enqueueMany(gate, "acme", ClassSearch, defaultLimit)))
+		require.Equal(t, defaultLimit/2, countAdmitted(enqueueMany(gate, "acme", ClassNarrow, defaultLimit)))
+	})
+}
+
 func TestOrderOfAdmission(t *testing.T) {
 	for name, test := range map[string]struct {
 		class         Class

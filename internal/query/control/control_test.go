@@ -38,6 +38,7 @@ func TestRunningQueryIsListedCanceledAndLogged(t *testing.T) {
 				if err := AddScannedBytes(ctx, 77); err != nil {
 					return err
 				}
+				AddPhase(ctx, Phase{Name: "tasks", Start: time.Now(), Duration: 30 * time.Millisecond, TaskCount: 2, LastNode: "slow"})
 				<-ctx.Done()
 				return ctx.Err()
 			})
@@ -54,7 +55,7 @@ func TestRunningQueryIsListedCanceledAndLogged(t *testing.T) {
 		if err := <-result; status.GetCode(err) != status.Conflict || registry.CancelQuery(number) {
 			t.Errorf("the query returned %v, or is still running", err)
 		}
-		if expected := "tenant=acme actor=token:1 status=409 duration=1s scanned_bytes=77"; !strings.Contains(output.String(), expected) {
+		if expected := `tenant=acme actor=token:1 status=409 duration=1s scanned_bytes=77 phases="tasks 0-30 ms (2 tasks, last on slow)"`; !strings.Contains(output.String(), expected) {
 			t.Errorf("expected %q in the log, actual %.200q", expected, output)
 		}
 	})

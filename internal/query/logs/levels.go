@@ -19,12 +19,16 @@ import (
 // The rules agree on nearly all lines, and only the others need that lookup.
 
 // excludeResentLevels adds to l.excluded those of found whose earliest copy the filter rejects, and reports whether there are any.
-// l.tracker must cover found.
-func (l *logQuery) excludeResentLevels(ctx context.Context, found []*candidate) (hasExcluded bool, _ error) {
+// isTracked means that l.tracker covers found.
+func (l *logQuery) excludeResentLevels(ctx context.Context, found []*candidate, isTracked bool) (hasExcluded bool, _ error) {
 	if l.unfiltered == nil {
 		return false, nil
 	}
-	suspects, err := l.selectChangedLevels(ctx, l.selectUnchecked(found))
+	suspects := slices.Clone(found)
+	if isTracked {
+		suspects = l.selectUnchecked(found)
+	}
+	suspects, err := l.selectChangedLevels(ctx, suspects)
 	if err != nil || len(suspects) == 0 {
 		return false, err
 	}
@@ -41,6 +45,9 @@ func (l *logQuery) excludeResentLevels(ctx context.Context, found []*candidate) 
 	parameters.Cell.TimeRange = model.TimeRange{Min: parameters.Timestamps[0], Max: slices.Max(parameters.Timestamps)}
 	parameters.Limit = 2 * len(levels) // That leaves room for other entries with the same hashes.
 	l.retainedBytes += sumSizes(found...)
+	if err := l.trackTimeRange(ctx, parameters.Cell.TimeRange); err != nil {
+		return false, err
+	}
 	collected, err := l.newSearch(parameters).collectFirst(ctx)
 	if err != nil {
 		return false, err

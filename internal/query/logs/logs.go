@@ -99,6 +99,8 @@ func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result
 		request.CurrentTime = request.Cursor.CurrentTime
 	}
 	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery) error {
+		// A query with an interval searches once for each of many entries, and one snapshot serves all those searches.
+		running.usesPartitionTasks = request.Interval == 0 && running.query.UsesPartitionTasks()
 		output := materializer{
 			logQuery: running, pipeline: request.Query.WithCurrentTime(request.CurrentTime).Log,
 			listsRemovedNames: request.ListsRemovedNames, listsIdentities: request.ListsIdentities, expiries: request.Expiries,

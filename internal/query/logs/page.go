@@ -49,7 +49,7 @@ func (l *logQuery) findEntries(ctx context.Context, request *Request, visitPage 
 // resumeTies returns the position of cursor, and up to limit of its entries that no earlier page has returned.
 func (l *logQuery) resumeTies(ctx context.Context, cursor *Cursor, limit int) (position, []*candidate, error) {
 	last := position{Timestamp: cursor.Timestamp, Key: cursor.keyPrefix}
-	if err := l.trackWindow(ctx, last.Timestamp); err != nil {
+	if err := l.trackTimeRange(ctx, last.getCell().TimeRange); err != nil {
 		return last, nil, err
 	}
 	if len(last.Key) == maxCursorKeyBytes {

@@ -4,110 +4,130 @@ import (
 	"context"
 	"slices"
 
-	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/transport"
 )
 
+// With partition tasks, a search first finds the first entries of all records, with each partition as one source. Those bound the
+// objects that it lists, and their number predicts how many objects it needs.
+
 const (
 	partitionProcedure wire.Procedure[scanParameters, collection] = transport.ProcedureSearchPartition
-	// partitionQuotaGrowth exceeds quotaGrowth, since a further task of a partition repeats the first.
-	partitionQuotaGrowth = 4
+	// minPartitionBatchWeight keeps the scan of a backlog on few of its node's cores.
+	minPartitionBatchWeight = 4 * minBatchWeight
+	// A search whose records have under a sparseDivisor-th of its limit would outlast the first window of objects.
+	sparseDivisor = 32
 )
 
 // RegisterPartitionTasks makes server run the partition tasks of log queries.
 func (s *Service) RegisterPartitionTasks(server *transport.Server) {
-	plan.HandlePartitionTasks(s.coordinator, server, partitionProcedure,
-		func(ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, parameters scanParameters,
-		) (collection, error) {
-			records := &logQuery{service: s, query: query, tracker: tracker}
-			collected, err := records.newSearch(parameters).collectFirst(ctx)
-			if err != nil {
-				return collection{}, err
-			}
-			return collected.collection, nil
+	plan.HandlePartitionTasks(s.coordinator, server, partitionProcedure, memory.LogResult,
+		func(ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, parameters scanParameters) (collection, error) {
+			records := (&logQuery{service: s, query: query, tracker: tracker, isPartitionTask: true}).newSearch(parameters)
+			records.collector.maxBytes = query.GetMaxResultBytes() / tiePageDivisor
+			_, err := records.collectFirst(ctx)
+			return records.collector.collection, err
 		})
 }
 
-// findInFirstWindow is findFirst by partition tasks, for the first window of objects. It also returns the rest of
-// bounds, which is all of it if the query needs a listing.
-//
-// It serves a backward search with a filter. The records have the newest entries, so their result bounds the objects to
-// list. Ties and resent levels need the records again, and a query without a filter surveys them first.
-func (l *logQuery) findInFirstWindow(ctx context.Context, bounds wire.Cell, limit int, maxBytes int64,
-) ([]*candidate, wire.Cell, error) {
-	isFirstSearch := !l.hasSearched && l.tracker == nil && !bounds.TimeRange.IsEmpty()
-	l.hasSearched = true
-	if !isFirstSearch || l.direction != Backward || l.keepsAllEntries || l.unfiltered != nil || l.arrivals != nil {
-		return nil, bounds, nil
-	}
-	scan := l.query.NewPartitionScan(bounds.TimeRange)
-	if scan == nil {
-		return nil, bounds, nil
-	}
-	defer func() { l.tracker = nil }()
-	discardScans := l.query.BeginAttempt()
-	records := l.newSearch(l.newScanParameters(bounds, limit))
-	var err error
-	if l.tracker, err = scan.TrackRemainingSources(ctx, bounds, l.takeWindowLimit(), func(ctx context.Context) error {
-		return records.collectFromPartitions(ctx, scan)
-	}, func(object *catalog.Object) bool {
-		return records.collector.cutoff == nil || object.Section.TimeRange.Max >= records.collector.cutoff.Timestamp
-	}); err != nil {
-		return nil, bounds, err
-	}
-
-	window := wire.Cell{Keys: bounds.Keys, TimeRange: bounds.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)}
-	found := records.collector.collection
-	isOutside := func(entry *candidate) bool { return !window.TimeRange.Contains(entry.Entry.Timestamp) }
-	found.Candidates = slices.DeleteFunc(found.Candidates, isOutside)
-	if found.FirstDiscarded != nil && isOutside(found.FirstDiscarded) {
-		found.FirstDiscarded = nil
-	}
-	s := l.newSearch(l.newScanParameters(window, limit))
-	s.collector.maxBytes = maxBytes
-	s.collector.merge(found)
-	s.collector.compact()
-	collected, err := s.collectFirst(ctx)
-	if err != nil {
-		return nil, bounds, err
-	}
-	if collected.FirstDiscarded != nil || collected.Limit < limit {
-		return nil, bounds, discardScans(ctx)
-	}
-	return collected.Candidates[:min(limit, len(collected.Candidates))], l.advance(bounds, window.TimeRange.Min, 1), nil
+// recordResult holds the first entries of all records, except those that moveWindowTo has taken.
+type recordResult struct {
+	collector
+	scan *plan.PartitionScan
+	// tracker has the objects of the current window.
+	tracker *snapshot.Tracker
+	// expectedWeight is as in search.
+	expectedWeight float64
 }
 
-// collectFromPartitions collects the first entries of all records. After an error, the collector has some of them.
-func (s *search) collectFromPartitions(ctx context.Context, scan *plan.PartitionScan) error {
-	pending := make([]int, scan.CountPartitions())
-	for index := range pending {
-		pending[index] = index
+// searchRecords applies the parameters of s to the records alone. It returns nil if s must list the records.
+func (s *search) searchRecords(ctx context.Context) (*recordResult, error) {
+	timeRange := s.parameters.Cell.TimeRange
+	if tracker := s.logQuery.tracker; !s.usesPartitionTasks || tracker != nil && tracker.GetSnapshot().TimeRange.ContainsRange(timeRange) {
+		return nil, nil
 	}
-	for quota := 0; len(pending) > 0; {
-		share := quotaMargin*float64(s.collector.Limit)/float64(len(pending)) + minQuota/s.service.PhaseDivisor
-		quota = min(max(int(share), partitionQuotaGrowth*quota, 1), s.collector.Limit)
-		parameters := s.parameters
-		parameters.Limit, parameters.Cutoff = quota, s.collector.cutoff
-		// ends holds the last position of each partition that has filled its quota.
-		ends := map[int]position{}
-		err := plan.ScatterToPartitions(ctx, scan, partitionProcedure, pending, parameters,
-			func(index int, result *collection) error {
-				if len(result.Candidates) >= quota && quota < s.collector.Limit {
-					ends[index], result.FirstDiscarded = result.Candidates[quota-1].getPosition(), nil
-				}
-				s.collector.merge(*result)
-				return s.reserveResult()
-			})
-		if s.collector.compact(); err != nil {
+	// The search releases the memory of the tracker's lists.
+	s.logQuery.tracker = nil
+	var records *search
+	scan, err := s.query.ScanPartitions(ctx, timeRange, func(scan *plan.PartitionScan) error {
+		records = s.newSearch(s.parameters)
+		records.collector.maxBytes = s.collector.maxBytes
+		return records.collectFromPartitions(ctx, scan)
+	})
+	if scan == nil || err != nil {
+		return nil, err
+	}
+	result := &recordResult{collector: records.collector, scan: scan}
+	if weight, count := float64(scan.SumRecordWeights()), len(result.Candidates); result.cutoff == nil {
+		result.expectedWeight = weight * min(float64(result.Limit)/float64(count), maxPhaseGrowth)
+		if count*sparseDivisor < result.Limit && weight >= minPhaseWeight/s.service.PhaseDivisor {
+			s.windowCount++
+		}
+	}
+	return result, nil
+}
+
+// collectFromPartitions is collectFirst for the records of scan.
+func (s *search) collectFromPartitions(ctx context.Context, scan *plan.PartitionScan) error {
+	start := s.direction.getBestPosition(s.parameters.Cell.TimeRange, nil, nil)
+	s.sources = slices.Repeat([]sourceProgress{{start: start}}, scan.CountPartitions())
+	partitions, indexes := make([]*sourceProgress, len(s.sources)), map[*sourceProgress]int{}
+	for index := range s.sources {
+		partitions[index], indexes[&s.sources[index]] = &s.sources[index], index
+	}
+	for pending := s.listPending(); len(pending) > 0; pending = s.listPending() {
+		expectedCount := float64(s.collector.Limit-s.countFinalEntries(pending[0].start)) / float64(len(pending))
+		job := plan.PartitionJob[scanParameters, collection]{
+			Procedure: partitionProcedure,
+			Prepare: func(index int) (*scanParameters, model.TimeRange) {
+				parameters := s.prepareTask(partitions, []int{index}, expectedCount)
+				return parameters, s.collector.narrow(parameters.Cell.TimeRange)
+			},
+			Collect: func(index int, parameters *scanParameters, result *collection) error {
+				return s.collectTask(partitions, []int{index}, parameters, result)
+			},
+		}
+		for _, partition := range pending {
+			job.Indexes = append(job.Indexes, indexes[partition])
+		}
+		if err := plan.ScatterToPartitions(ctx, scan, job); err != nil {
 			return err
 		}
-		pending = slices.DeleteFunc(pending, func(index int) bool {
-			end, isUnfinished := ends[index]
-			return !isUnfinished || !s.collector.admits(end)
-		})
+		s.collector.compact()
 	}
 	return nil
+}
+
+// trackObjects returns a tracker of the objects of the first window of bounds.
+func (r *recordResult) trackObjects(ctx context.Context, l *logQuery, bounds wire.Cell) (_ *snapshot.Tracker, err error) {
+	if r.tracker == nil || !r.tracker.GetSnapshot().TimeRange.Contains(l.direction.getFirstTimestamp(bounds.TimeRange)) {
+		bounds.TimeRange = r.narrow(bounds.TimeRange)
+		r.tracker, err = r.scan.TrackObjects(ctx, bounds, l.takeWindowLimit())
+	}
+	return r.tracker, err
+}
+
+// moveWindowTo adds the entries in the cell of s, which precedes all others of r, to its collector.
+func (r *recordResult) moveWindowTo(s *search) {
+	window, moved := s.parameters.Cell.TimeRange, r.collection
+	count := slices.IndexFunc(r.Candidates, func(entry *candidate) bool { return !window.Contains(entry.Entry.Timestamp) })
+	if count < 0 {
+		count = len(r.Candidates)
+	}
+	if moved.Candidates = r.Candidates[:count]; r.cutoff != nil && window.Contains(r.cutoff.Timestamp) {
+		// The records' entries past the cutoff are unknown, and large entries may have lowered their limit.
+		s.collector.Limit = min(s.collector.Limit, r.Limit)
+	} else {
+		moved.FirstDiscarded = nil
+	}
+	s.collector.merge(moved)
+	s.collector.compact()
+	clear(moved.Candidates)
+	r.Candidates, r.Limit = r.Candidates[count:], r.Limit-count
+	s.retainedBytes += sumSizes(r.Candidates...)
+	s.expectedWeight = r.expectedWeight
 }

@@ -40,9 +40,10 @@ type logQuery struct {
 	scope wire.Cell
 	// tracker covers the part of the time range that is being searched.
 	tracker *snapshot.Tracker
-	// hasSearched is set by the first call of findFirst.
-	hasSearched bool
-	windowCount int
+	// usesPartitionTasks means that searches leave the records to those, and that tracker serves only the lookups of some timestamps.
+	// isPartitionTask is set within such a task.
+	usesPartitionTasks, isPartitionTask bool
+	windowCount                         int
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
 	// latestArrival is the greatest Arrival of the copies that the searches and merges have seen.
@@ -117,6 +118,19 @@ func (l *logQuery) trackWindow(ctx context.Context, timestamp int64) (err error)
 	return err
 }
 
+// trackTimeRange makes l.tracker cover all streams of l.scope in timeRange.
+func (l *logQuery) trackTimeRange(ctx context.Context, timeRange model.TimeRange) (err error) {
+	if l.tracker != nil && l.tracker.GetSnapshot().TimeRange.ContainsRange(timeRange) {
+		return nil
+	}
+	if !l.usesPartitionTasks && timeRange.Min == timeRange.Max {
+		// The next search needs the rest of the window.
+		return l.trackWindow(ctx, timeRange.Min)
+	}
+	l.tracker, err = l.query.TrackSources(ctx, wire.Cell{Keys: l.scope.Keys, TimeRange: timeRange})
+	return err
+}
+
 // takeWindowLimit returns the size of the next window. A query that outlasts its first one probably needs its whole range, and each
 // window costs it a listing and a phase. The further ones are therefore as large as the node's memory allows.
 func (l *logQuery) takeWindowLimit() catalog.ListLimit {
@@ -134,37 +148,56 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 	maxBytes = max(maxBytes+1, l.retainedBytes+maxBytes/minPageDivisor)
 	retainedBytes, excludedCount := l.retainedBytes, len(l.excluded)
 	defer func() { l.retainedBytes = retainedBytes }()
-	found, bounds, err := l.findInFirstWindow(ctx, bounds, limit, max(maxBytes-retainedBytes, 1))
-	if err != nil {
-		return nil, false, err
-	}
+	var records *recordResult
 	for len(found) < limit && !isTruncated && !bounds.TimeRange.IsEmpty() {
-		if err := l.trackWindow(ctx, l.direction.getFirstTimestamp(bounds.TimeRange)); err != nil {
-			return nil, false, err
-		}
 		l.retainedBytes = retainedBytes + sumSizes(found...) + int64(excludedEntryBytes*len(l.excluded))
 		// A limit that grows with the exclusions finds all of them in few searches.
 		missingCount := limit - len(found)
 		s := l.newSearch(l.newScanParameters(bounds, max(missingCount, min(2*(len(l.excluded)-excludedCount), MaxLimit))))
 		s.collector.maxBytes = max(maxBytes-l.retainedBytes, 1)
-		window := &s.parameters.Cell
-		window.TimeRange = window.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)
-		if window.TimeRange, s.isSurveyed, err = l.surveyWindow(ctx, s.parameters); err != nil {
+		var err error
+		if records == nil || records.narrow(bounds.TimeRange).IsEmpty() {
+			if records, err = s.searchRecords(ctx); err != nil {
+				return nil, false, err
+			}
+		}
+		if err := s.selectWindow(ctx, records); err != nil {
 			return nil, false, err
 		}
 		added, err := s.findExactly(ctx)
 		if err != nil {
 			return nil, false, err
 		}
-		if hasExcluded, err := l.excludeResentLevels(ctx, added); err != nil {
+		if hasExcluded, err := l.excludeResentLevels(ctx, added, records == nil); err != nil {
 			return nil, false, err
 		} else if hasExcluded {
+			records = nil
 			continue
 		}
 		found, isTruncated = append(found, added[:min(len(added), missingCount)]...), s.collector.Limit < missingCount
-		bounds = l.advance(bounds, l.direction.reverse().getFirstTimestamp(window.TimeRange), 1)
+		bounds = l.advance(bounds, l.direction.reverse().getFirstTimestamp(s.parameters.Cell.TimeRange), 1)
 	}
 	return found, isTruncated, nil
+}
+
+// selectWindow shortens the cell of s to a window of objects, and gives s its sources. If records is not nil, those are only
+// objects, and s starts with the window's part of records.
+func (s *search) selectWindow(ctx context.Context, records *recordResult) (err error) {
+	window := &s.parameters.Cell.TimeRange
+	if records == nil {
+		err = s.trackWindow(ctx, s.direction.getFirstTimestamp(*window))
+		s.tracker = s.logQuery.tracker
+	} else {
+		s.tracker, err = records.trackObjects(ctx, s.logQuery, s.parameters.Cell)
+	}
+	if err != nil {
+		return err
+	}
+	*window = window.Intersect(s.tracker.GetSnapshot().TimeRange)
+	if *window, s.isSurveyed, err = s.surveyWindow(ctx); err == nil && records != nil {
+		records.moveWindowTo(s)
+	}
+	return err
 }
 
 // findExactly is collectFirst with the order of ties resolved.

@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
-	"ringlog/internal/query/wire"
 )
 
 const (
@@ -38,6 +37,7 @@ const (
 // when the limit is reached before the start of every pending source.
 type search struct {
 	*logQuery
+	tracker    *snapshot.Tracker
 	parameters scanParameters
 	collector  collector
 	// listed is the snapshot that sources is for.
@@ -45,6 +45,8 @@ type search struct {
 	sources []sourceProgress
 	// sentWeight is the weight of the sources of all phases so far.
 	sentWeight float64
+	// expectedWeight, unless it is 0, is the weight of the sources that the result probably needs.
+	expectedWeight float64
 	// isSurveyed means that the cell holds about as many entries as the limit, so that tasks need no quotas.
 	isSurveyed bool
 }
@@ -62,7 +64,7 @@ type sourceProgress struct {
 }
 
 func (l *logQuery) newSearch(parameters scanParameters) *search {
-	return &search{logQuery: l, parameters: parameters, collector: newCollector(&parameters)}
+	return &search{logQuery: l, tracker: l.tracker, parameters: parameters, collector: newCollector(&parameters)}
 }
 
 // collectFirst returns a collector with the first parameters.Limit entries of parameters.Cell.
@@ -102,7 +104,9 @@ func (s *search) useSnapshot(listed *snapshot.Snapshot) {
 		if progress := previous[source.GetKey()]; progress != nil {
 			s.sources = append(s.sources, sourceProgress{source, progress.start, progress.after, progress.quota, progress.isFinished})
 		} else if timeRange := source.GetTimeRange().Intersect(s.parameters.Cell.TimeRange); !timeRange.IsEmpty() && s.parameters.Cell.OverlapsKeys(firstKey, lastKey) {
-			s.sources = append(s.sources, sourceProgress{Source: source, start: s.collector.direction.getBestPosition(timeRange, firstKey, lastKey)})
+			s.sources = append(s.sources, sourceProgress{
+				Source: source, start: s.collector.direction.getBestPosition(timeRange, firstKey, lastKey), after: s.parameters.After,
+			})
 		}
 	}
 }
@@ -133,6 +137,7 @@ func (s *search) selectPhase(pending []*sourceProgress) []*sourceProgress {
 		return nil
 	}
 	minWeight := max(float64(s.collector.Limit)*firstPhaseEntryWeight, minPhaseWeight) / s.service.PhaseDivisor
+	minWeight = max(minWeight, s.expectedWeight)
 	maxWeight := minWeight
 	if s.sentWeight > 0 {
 		minWeight, maxWeight = minPhaseGrowth*s.sentWeight, maxPhaseGrowth*s.sentWeight
@@ -168,42 +173,64 @@ func (s *search) predictExtent(start position) (isProbablyNeeded func(timestamp 
 }
 
 func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error {
-	direction, missingCount := s.collector.direction, s.collector.Limit-s.countFinalEntries(selected[0].start)
+	missingCount := s.collector.Limit - s.countFinalEntries(selected[0].start)
 	sources := listSources(selected)
 	shares := estimateShares(sources, s.parameters.Cell.Keys)
 	defer s.collector.compact()
-	return plan.Scatter(ctx, s.query, plan.Job[scanParameters, collection]{
+	job := plan.Job[scanParameters, collection]{
 		Procedure: collectProcedure, Sources: sources, MinBatchWeight: minBatchWeight, TimeRange: &s.parameters.Cell.TimeRange,
 		Prepare: func(indexes []int, _ int) *scanParameters {
-			quota := max(int(quotaMargin*shares.getMaxShare(indexes)*float64(missingCount)+minQuota/s.service.PhaseDivisor), 1)
-			for _, index := range indexes {
-				quota = max(quota, quotaGrowth*selected[index].quota)
-			}
-			if s.isSurveyed {
-				quota = s.collector.Limit
-			}
-			return s.newTaskParameters(selected[indexes[0]].start, s.findResumePoint(selected, indexes), quota)
+			return s.prepareTask(selected, indexes, shares.getMaxShare(indexes)*float64(missingCount))
 		},
 		Collect: func(indexes []int, parameters *scanParameters, result *collection) error {
-			// No entry after the first limit of one task is needed.
-			isFinished := len(result.Candidates) < result.Limit || result.Limit >= s.collector.Limit
-			var after *candidate
-			if !isFinished && result.Candidates[0].Entry.Timestamp == result.Candidates[result.Limit-1].Entry.Timestamp {
-				after = result.Candidates[result.Limit-1].clone()
-			}
-			for _, index := range indexes {
-				selected[index].isFinished = isFinished
-				if !isFinished {
-					selected[index].advance(direction, result.Candidates[result.Limit-1].getPosition(), after, parameters.Limit)
-				}
-			}
-			if !isFinished {
-				result.FirstDiscarded = nil // The task that continues this one returns those ties again.
-			}
-			s.collector.merge(*result)
-			return s.reserveResult()
+			return s.collectTask(selected, indexes, parameters, result)
 		},
-	})
+	}
+	if s.isPartitionTask {
+		job.MinBatchWeight = minPartitionBatchWeight
+	}
+	return plan.Scatter(ctx, s.query, job)
+}
+
+// prepareTask returns the parameters of a task for the indexed sources, which may have about expectedCount needed entries. It
+// returns nil if they have none.
+func (s *search) prepareTask(selected []*sourceProgress, indexes []int, expectedCount float64) *scanParameters {
+	start := selected[indexes[0]].start
+	if !s.collector.admits(start) {
+		return nil
+	}
+	quota := max(int(quotaMargin*expectedCount+minQuota/s.service.PhaseDivisor), 1)
+	for _, index := range indexes {
+		quota = max(quota, quotaGrowth*selected[index].quota)
+	}
+	parameters := s.parameters
+	parameters.Cell.TimeRange = parameters.Direction.startAt(parameters.Cell.TimeRange, start.Timestamp)
+	if parameters.Limit = s.collector.Limit; !s.isSurveyed {
+		parameters.Limit = min(quota, s.collector.Limit)
+	}
+	parameters.After, parameters.Cutoff = s.findResumePoint(selected, indexes), s.collector.cutoff
+	return &parameters
+}
+
+// collectTask adds the result of a task for the indexed sources, and advances them.
+func (s *search) collectTask(selected []*sourceProgress, indexes []int, parameters *scanParameters, result *collection) error {
+	// No entry after the first limit of one task is needed.
+	isFinished := len(result.Candidates) < result.Limit || result.Limit >= s.collector.Limit
+	var after *candidate
+	if !isFinished && result.Candidates[0].Entry.Timestamp == result.Candidates[result.Limit-1].Entry.Timestamp {
+		after = result.Candidates[result.Limit-1].clone()
+	}
+	for _, index := range indexes {
+		selected[index].isFinished = isFinished
+		if !isFinished {
+			selected[index].advance(s.collector.direction, result.Candidates[result.Limit-1].getPosition(), after, parameters.Limit)
+		}
+	}
+	if !isFinished {
+		result.FirstDiscarded = nil // The task that continues this one returns those ties again.
+	}
+	s.collector.merge(*result)
+	return s.reserveResult()
 }
 
 // findResumePoint returns the copy after which a task for the indexed sources begins, or nil if it begins with the whole
@@ -235,21 +262,14 @@ func (s *search) reserveResult() error {
 	if s.query.ReserveResult(s.retainedBytes+s.collector.size) == nil {
 		return nil
 	}
-	s.collector.compact()
-	return s.query.ReserveWorkingMemory(s.retainedBytes + s.collector.size)
-}
-
-// newTaskParameters returns nil if no entry from start on is needed.
-func (s *search) newTaskParameters(start position, after *candidate, quota int) *scanParameters {
-	if !s.collector.admits(start) {
+	if s.isPartitionTask {
+		// Its caller holds memory of this class, so the task cannot wait for it. A further task returns the rest.
+		s.collector.maxBytes = plan.UnaccountedResultBytes
+		s.collector.compact()
 		return nil
 	}
-	parameters := s.parameters
-	parameters.Cell = wire.Cell{Keys: parameters.Cell.Keys, TimeRange: parameters.Direction.startAt(parameters.Cell.TimeRange, start.Timestamp)}
-	parameters.Limit = min(quota, s.collector.Limit)
-	parameters.After = after
-	parameters.Cutoff = s.collector.cutoff
-	return &parameters
+	s.collector.compact()
+	return s.query.ReserveWorkingMemory(s.retainedBytes + s.collector.size)
 }
 
 func (p *sourceProgress) advance(direction Direction, start position, after *candidate, quota int) {

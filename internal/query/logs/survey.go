@@ -19,20 +19,21 @@ const (
 	minSurveyLimit = 256
 )
 
-// surveyWindow returns the part of the time range of parameters that holds about its first Limit entries, if the query has
+// surveyWindow returns the part of the time range of s that holds about its first Limit entries, if the query has
 // no filter. isSurveyed is false if the sources are small, or many entries share the last timestamp.
 //
 // The result of such a query over a large tenant spans milliseconds, and lies on a few of the nodes. Quotas would fetch
 // entries from all others, and then have to ask those few again. The heads only guide the search, so they may be incomplete.
-func (l *logQuery) surveyWindow(ctx context.Context, parameters scanParameters) (_ model.TimeRange, isSurveyed bool, _ error) {
+func (s *search) surveyWindow(ctx context.Context) (_ model.TimeRange, isSurveyed bool, _ error) {
+	l, parameters := s.logQuery, s.parameters
 	timeRange := parameters.Cell.TimeRange
 	if !l.keepsAllEntries || float64(parameters.Limit) < minSurveyLimit/l.service.PhaseDivisor {
 		return timeRange, false, nil
 	}
-	s := l.newSearch(parameters)
-	s.useSnapshot(l.tracker.GetSnapshot())
-	sources := listSources(s.selectPhase(s.listPending()))
-	if s.sentWeight < minPhaseWeight/l.service.PhaseDivisor {
+	survey := l.newSearch(parameters)
+	survey.useSnapshot(s.tracker.GetSnapshot())
+	sources := listSources(survey.selectPhase(survey.listPending()))
+	if survey.sentWeight < minPhaseWeight/l.service.PhaseDivisor {
 		return timeRange, false, nil
 	}
 	first := firstTimestamps{direction: l.direction, limit: parameters.Limit}

@@ -32,6 +32,9 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 	found := collected.Candidates
 	firstTie := slices.IndexFunc(found, func(kept *candidate) bool { return Backward.comparePositions(kept.getPosition(), last) == 0 })
 	bounds := last.getCell()
+	if err := l.trackTimeRange(ctx, bounds.TimeRange); err != nil {
+		return nil, err
+	}
 	identities := listIdentities(convertCandidates(found[firstTie:]))
 	// The earliest copies replace the ties, so that memory never holds both.
 	clear(found[firstTie:])
@@ -76,7 +79,7 @@ func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, identi
 // that size. Otherwise they are all part of the result.
 func (l *logQuery) readTieWindow(ctx context.Context, request windowParameters, maxBytes int64) (window windowResult, err error) {
 	scan, bounds := request.Scan, request.Scan.Cell
-	if err := l.trackWindow(ctx, bounds.TimeRange.Min); err != nil {
+	if err := l.trackTimeRange(ctx, bounds.TimeRange); err != nil {
 		return window, err
 	}
 	err = l.tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {

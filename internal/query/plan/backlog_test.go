@@ -28,7 +28,7 @@ func TestQueriesOverABacklogRunConcurrently(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			coordinator := &Coordinator{config: Config{Memory: manager, Lister: backlogLister{recordCount}}}
+			coordinator := NewCoordinator(Config{Memory: manager, Lister: backlogLister{recordCount}})
 			for index := 0; index < 2 && err == nil; index++ {
 				query := &Query{coordinator: coordinator, tenant: "acme"}
 				defer query.releaseListing()

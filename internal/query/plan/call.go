@@ -123,7 +123,9 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
 		Targets: targets, Acceptable: peer.Unreachable,
 		IsLate: func(elapsed time.Duration) bool {
-			return attemptCount > 1 && s.durations.isLate(elapsed-hedgeDelay-fetchTime, weight)
+			// The coordinator of a partition task hedges it as a whole.
+			isOwnPart := s.query.partition != nil && target == s.router.config.Self
+			return attemptCount > 1 && !isOwnPart && s.durations.isLate(elapsed-hedgeDelay-fetchTime, weight)
 		},
 		IsRetryable: func(err error) bool {
 			return status.GetCode(err) != status.InvalidArgument && !s.query.result.IsRestartError(err) && (attemptCount > 1 || isNewlyUnreachable())
@@ -192,7 +194,7 @@ func (s *scatter[Parameters, Result]) receiveResponse(finished *outcome[Paramete
 	if err != nil {
 		return err
 	}
-	if size > maxEagerReplyBytes {
+	if size > maxEagerReplyBytes && s.query.partition == nil {
 		if err := s.query.ReserveWorkingMemory(max(size, int64(len(response)))); err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/clock"
@@ -86,7 +87,12 @@ type Coordinator struct {
 	// taskLatency has the durations of the batches of all queries.
 	taskLatency peer.Latency
 
-	partitionScans               *prometheus.CounterVec
+	// partitionHandlers holds the handler of each procedure of partition tasks, by its ID.
+	partitionHandlers map[uint16]func(context.Context, []byte) ([]byte, error)
+	failureLog        rate.Sometimes
+
+	partitionTasks               *prometheus.CounterVec
+	phaseDuration                *prometheus.HistogramVec
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec
 	redundantAttempts, restarts  prometheus.Counter
@@ -96,6 +102,7 @@ type Coordinator struct {
 func NewCoordinator(config Config) *Coordinator {
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	config.Versions = cmp.Or(config.Versions, version.NewGate(version.Supported))
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, defaultMinHedgeDelay)
 	factory := promauto.With(config.Registerer)
@@ -103,9 +110,10 @@ func NewCoordinator(config Config) *Coordinator {
 		return prometheus.CounterOpts{Name: "ringlog_querier_" + name, Help: help}
 	}
 	return &Coordinator{
-		config: config,
+		config: config, partitionHandlers: map[uint16]func(context.Context, []byte) ([]byte, error){},
+		failureLog: rate.Sometimes{Interval: time.Second},
 		snapshots: snapshot.NewReader(snapshot.Config{
-			Catalog: config.Catalog, Memory: config.Memory, Logger: cmp.Or(config.Logger, slog.Default()),
+			Catalog: config.Catalog, Memory: config.Memory, Logger: config.Logger,
 			CountReplan: factory.NewCounter(describe("replans_total", "Snapshots taken because a source had disappeared.")).Inc,
 		}),
 		queries:      factory.NewCounterVec(describe("queries_total", "Queries that this node coordinated, by kind and HTTP status."), []string{"kind", "status"}),
@@ -114,7 +122,11 @@ func NewCoordinator(config Config) *Coordinator {
 		queryDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "ringlog_querier_query_duration_seconds", Help: "Duration of queries.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
 		}, []string{"kind"}),
-		partitionScans:    factory.NewCounterVec(describe("partition_scans_total", "Searches that sent partition tasks, by result."), []string{"result"}),
+		phaseDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "ringlog_querier_phase_duration_seconds", Help: "Duration of the phases of queries and of partition tasks.",
+			Buckets: prometheus.ExponentialBuckets(0.004, 4, 6),
+		}, []string{"phase"}),
+		partitionTasks:    factory.NewCounterVec(describe("partition_tasks_total", "Attempts of partition tasks, by result."), []string{"result"}),
 		redundantAttempts: factory.NewCounter(describe("redundant_attempts_total", "Hedged and retried task attempts.")),
 		restarts:          factory.NewCounter(describe("restarts_total", "Queries that restarted after waiting for result memory.")),
 	}
@@ -141,7 +153,7 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 	err := errOutdatedDeletions
 	for errors.Is(err, errOutdatedDeletions) {
 		query = &Query{
-			coordinator: c, tenant: request.Tenant, priority: control.GetPriority(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
+			coordinator: c, kind: request.Kind, tenant: request.Tenant, priority: control.GetPriority(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
 			deletions: c.GetDeletions(request.Tenant),
 		}
 		if len(request.Exclusions) > 0 {

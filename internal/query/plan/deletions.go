@@ -39,6 +39,7 @@ func (q *Query) trackWithCurrentDeletions(ctx context.Context, request snapshot.
 	if q.coordinator.GetDeletions(q.tenant).GetLastArrivalEnd() != q.deletions.GetLastArrivalEnd() {
 		return nil, errOutdatedDeletions
 	}
+	defer q.startPhase(phaseSnapshot).endPhase(ctx)
 	if q.view != nil {
 		return q.view.TrackSources(ctx, request)
 	}

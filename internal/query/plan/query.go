@@ -23,8 +23,8 @@ const (
 	urgentLead = 3 * time.Second
 	// scanTimePerWeight is several times the CPU time, so that the short round trips of a count do not each wait behind a scan.
 	scanTimePerWeight = 4 * time.Nanosecond
-	// unaccountedResultBytes is the size of a result that the reservation of its HTTP request covers.
-	unaccountedResultBytes = 64 << 10
+	// UnaccountedResultBytes is the size of a result that the reservation of its HTTP request covers.
+	UnaccountedResultBytes = 64 << 10
 	// restartHeadroom is the multiple of a result's size that a restart reserves, which bounds the restarts.
 	restartHeadroom = 4
 	// maxWorkingFactor is the multiple of the largest result that a query may hold while it computes one: an aggregate, its
@@ -35,13 +35,15 @@ const (
 // Query is the coordinator's state of one query. Its methods are safe for concurrent use, except as noted.
 type Query struct {
 	coordinator   *Coordinator
-	tenant        string
+	kind, tenant  string
 	deletions     model.Deletions
 	priority      control.Priority
 	compiledBytes int64
 	startTime     time.Time
 	result        *memory.Reservation
 	lists         listMemory
+	// partition is nil unless the query is a partition task.
+	partition *partitionListing
 	// view is set during RunWithView.
 	view *snapshot.View
 	// preempt cancels the current attempt, which then restarts. It is nil after that, so that the query finishes.
@@ -87,7 +89,7 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 
 // ReserveResult accounts for a result that has grown to size bytes. It never blocks. The query must return its error.
 func (q *Query) ReserveResult(size int64) error {
-	if size <= unaccountedResultBytes {
+	if size <= UnaccountedResultBytes {
 		return nil
 	}
 	if err := wire.CheckResultSize(q.coordinator.config.Memory, size); err != nil || q.result.TryGrow(size) {
@@ -188,12 +190,16 @@ func (q *Query) TrackSources(ctx context.Context, scope wire.Cell) (*snapshot.Tr
 
 // TrackLeadingSources is TrackSources for the part of scope that limit allows.
 func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit catalog.ListLimit) (*snapshot.Tracker, error) {
+	return q.trackWithCurrentDeletions(ctx, q.newLeadingRequest(scope, limit))
+}
+
+func (q *Query) newLeadingRequest(scope wire.Cell, limit catalog.ListLimit) snapshot.Request {
 	request := q.newSnapshotRequest(scope)
 	request.IsNeeded = func(object *catalog.Object) bool { return !object.HasOnlyLaterCopies }
 	if request.Limit = limit; limit.ObjectCount == 0 {
 		request.Budget = q.newObjectBudget()
 	}
-	return q.trackWithCurrentDeletions(ctx, request)
+	return request
 }
 
 // TrackTailSources is TrackSources for a live tail, with only the manifest's objects that isNeeded selects. A tail has no range
@@ -218,10 +224,15 @@ func (q *Query) newSnapshotRequest(scope wire.Cell) snapshot.Request {
 // ListUnpublished lists the tenant's records and level-0 objects. It first waits for memory if there are many: during an
 // outage of the bucket, a tenant can have millions of records. It is not safe for concurrent use.
 func (q *Query) ListUnpublished(ctx context.Context, timeRange model.TimeRange, cursor quorum.Cursor) (quorum.Listing, error) {
-	config := &q.coordinator.config
+	defer q.startPhase(phaseListing).endPhase(ctx)
 	for {
-		maxRecords := max(q.lists.maxRecordCount, int(q.GetUnaccountedSourceCount()))
-		listing, err := config.Lister.List(ctx, q.tenant, timeRange, maxRecords, cursor)
+		var listing quorum.Listing
+		var err error
+		if maxRecords := max(q.lists.maxRecordCount, int(q.GetUnaccountedSourceCount())); q.partition != nil {
+			listing.Records, err = q.partition.listRecords(ctx, &q.coordinator.config, maxRecords)
+		} else {
+			listing, err = q.coordinator.config.Lister.List(ctx, q.tenant, timeRange, maxRecords, cursor)
+		}
 		excess, isTooLarge := errors.AsType[quorum.TooManyRecordsError](err)
 		if !isTooLarge {
 			return listing, err

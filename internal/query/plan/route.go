@@ -82,6 +82,8 @@ type router struct {
 	config  *Config
 	ring    *ring.Ring
 	workers func() placement.Workers
+	// prefersSelf is set in a partition task, whose coordinator has chosen this node for the records.
+	prefersSelf bool
 
 	mutex sync.Mutex
 	// penalties counts the late and failed tasks of each node that was considered.
@@ -111,7 +113,8 @@ func (q *Query) newRouter() *router {
 	config := &q.coordinator.config
 	current := config.Rings.Current()
 	return &router{
-		config: config, ring: current, penalties: map[model.NodeID]int{}, loads: map[model.NodeID]loadLevel{},
+		config: config, ring: current, prefersSelf: q.partition != nil,
+		penalties: map[model.NodeID]int{}, loads: map[model.NodeID]loadLevel{},
 		workers: sync.OnceValue(func() placement.Workers { return placement.GetWorkers(current, q.tenant) }),
 	}
 }
@@ -224,6 +227,9 @@ func (r *router) isWorkerEligible(index int) bool {
 // chooseRecordNode prefers the least loaded holder, and then the one with the least level-0 data to scan. If that is little, it
 // is the first one, so that a small search sends one request for each partition.
 func (r *router) chooseRecordNode(record *quorum.ListedRecord, level0Weights map[model.NodeID]int64) model.NodeID {
+	if self := r.config.Self.ID; r.prefersSelf && r.getPenalty(self) == 0 && slices.Contains(record.Holders, self) {
+		return self
+	}
 	if record.ID.IsLargeTenantObject() {
 		// The weights change with each phase and each flush, and each holder that is chosen decompresses and caches the record.
 		level0Weights = nil

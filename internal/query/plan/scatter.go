@@ -87,6 +87,8 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 		indexes[index] = index
 	}
 	queues := s.planQueues(indexes)
+	timer := query.startPhase(phaseTasks)
+	defer timer.endPhase(ctx)
 	s.batchCount = len(queues)
 	s.durations.sampleCount = countSamples(queues)
 	err := runQueues(ctx, queues, func(ctx context.Context, planned batch) error {
@@ -94,6 +96,7 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 		if err != nil {
 			return err
 		}
+		timer.addTask(planned.node)
 		return s.collectOutcomes(ctx, outcomes)
 	})
 	if err == nil && s.stale != nil {

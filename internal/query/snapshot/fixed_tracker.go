@@ -8,7 +8,7 @@ import (
 	"ringlog/internal/quorum"
 )
 
-// ErrFixedSnapshot is the error of a replan of the result of NewFixedTracker or NewRecordTracker.
+// ErrFixedSnapshot is the error of a replan of the result of NewFixedTracker.
 var ErrFixedSnapshot = errors.New("a source of a fixed snapshot has disappeared")
 
 // NewFixedTracker returns a tracker of the sections of t's snapshot that overlap timeRange. No record may overlap timeRange.
@@ -17,15 +17,6 @@ func (t *Tracker) NewFixedTracker(timeRange model.TimeRange) *Tracker {
 	fixed := &Snapshot{TimeRange: timeRange, Ring: whole.Ring}
 	whole.addSectionsTo(fixed, timeRange)
 	return &Tracker{reader: t.reader, request: Request{Tenant: t.request.Tenant, List: refuseListing}, latest: fixed}
-}
-
-// NewRecordTracker returns a tracker of only records.
-func (r *Reader) NewRecordTracker(timeRange model.TimeRange, records []quorum.ListedRecord) *Tracker {
-	fixed := &Snapshot{TimeRange: timeRange, Records: make([]*quorum.ListedRecord, len(records))}
-	for index := range records {
-		fixed.Records[index] = &records[index]
-	}
-	return &Tracker{reader: r, request: Request{List: refuseListing}, latest: fixed}
 }
 
 func refuseListing(context.Context) (quorum.Listing, error) {

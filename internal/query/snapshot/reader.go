@@ -63,6 +63,9 @@ type Request struct {
 	ListObjects func(ctx context.Context, manifest *catalog.Manifest, addObject func(*catalog.Object) bool) (isListed bool, err error)
 	// Budget may be nil. It disregards Limit.
 	Budget *ObjectBudget
+	// HasOnlyRecords means that List returns only records, and that the caller finds the objects of its last listing elsewhere. A
+	// replan then keeps all records: one that is new to it may have been an object in the previous listing.
+	HasOnlyRecords bool
 	// hasMissedObject is set once an object of a manifest was missing. A copy of that manifest may list it too.
 	hasMissedObject bool
 	// omitsTenantObjects is set for a View, whose trackers list the manifest themselves.
@@ -129,7 +132,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	// A published level-0 object is replaced by a manifest that is read after its ledger, which a mark ensures (T3).
 	marks := catalog.Marks{}
 	mayLackPack := false
-	level0Objects := slices.DeleteFunc(listing.Objects, func(object quorum.ListedObject) bool {
+	level0Objects := slices.DeleteFunc(slices.Clone(listing.Objects), func(object quorum.ListedObject) bool {
 		ledger, _ := r.ledgers.GetIfPresent(object.Partition)
 		if !ledger.published.Contains(object.ID) {
 			return false
@@ -141,7 +144,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	if mayLackPack {
 		return r.takeSnapshot(ctx, request)
 	}
-	if len(marks) > 0 || request.TimeRange.Min <= listing.PublishedThrough {
+	if len(marks) > 0 || request.TimeRange.Min <= listing.PublishedThrough && !request.HasOnlyRecords {
 		requirement := listing.Requirement
 		if len(marks) > 0 || request.hasMissedObject || !r.config.Catalog.IsRecent(request.TimeRange.Min) {
 			requirement = nil

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -115,8 +116,12 @@ func (t *Tracker) HandleFailure(ctx context.Context, used *Snapshot, cause error
 	if stale.ObjectKey != "" && next.FindSection(stale.ObjectKey) != nil {
 		return t.reportMissingObject(stale.ObjectKey)
 	}
+	records := slices.Clone(next.Records)
 	if hasMovedSource := next.dropNewRecords(used); !hasMovedSource {
 		t.idleReplanCount++
+	}
+	if t.request.HasOnlyRecords {
+		next.Records = records
 	}
 	t.latest = next
 	return nil

@@ -99,7 +99,9 @@ func (t *Task) run(ctx context.Context, compute func(context.Context) error) err
 	t.memory = config.Memory.NewTaskReservation(t.getMemoryClass(), t.header.Tenant, t.header.Priority, t.header.IsOfHeavyQuery(time.Now()))
 	for {
 		err := t.memory.Run(ctx, t.getMemoryBytes(), func(ctx context.Context) (err error) {
-			if t.slot, err = config.Scheduler.Acquire(ctx, t.header.GetSlotRequest()); err != nil {
+			request := t.header.GetSlotRequest()
+			request.ScansBacklog = len(t.Records) > 0 && t.Records[len(t.Records)-1].ID.IsLargeTenantObject()
+			if t.slot, err = config.Scheduler.Acquire(ctx, request); err != nil {
 				return err
 			}
 			if err := t.compileDeletions(); err != nil {
