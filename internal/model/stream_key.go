@@ -65,6 +65,26 @@ func (k StreamKey) Get(name string) []byte {
 	return nil
 }
 
+// AppendSelected appends the key that has only those labels of k whose names isSelected accepts.
+func (k StreamKey) AppendSelected(dst []byte, isSelected func(name []byte) bool) StreamKey {
+	var name, value []byte
+	rest := []byte(k)
+	for _, name = range leadingLabelNames {
+		if value, rest = cutKeyField(rest); isSelected(name) {
+			dst = append(dst, value...)
+		}
+		dst = append(dst, KeySeparator)
+	}
+	for len(rest) > 0 {
+		label := rest
+		name, rest = cutKeyField(rest)
+		if _, rest = cutKeyField(rest); isSelected(name) {
+			dst = append(dst, label[:len(label)-len(rest)]...)
+		}
+	}
+	return dst
+}
+
 // Labels decodes k into a label set that does not alias it.
 func (k StreamKey) Labels() Labels {
 	labels := make(Labels, 0, bytes.Count(k, []byte{KeySeparator})/2+1)

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -245,5 +246,29 @@ func TestRetentionCutsSummariesAndCachedMatches(t *testing.T) {
 		w.retention = time.Since(time.Unix(0, testStart).Add(25 * time.Minute))
 		w.streams[string(kept[0].Key)] = kept[0].Entries
 		w.checkQuery(t, text, instant)
+	}
+}
+
+func TestCachedMatchesKeepTheLabelsThatTheCountReads(t *testing.T) {
+	t.Parallel()
+	w := newMetricWorld(t, 1, nil)
+	for index := range 30 {
+		// The streams of the other service have metadata, so that the heads would not decide.
+		w.sendPush(slices.DeleteFunc(w.generatePush(8, time.Duration(index)*time.Second, time.Nanosecond), func(run model.Run) bool {
+			return string(run.Key.Get(model.ServiceNameLabel)) != "s0"
+		}), 0)
+	}
+	w.flushPartition(0, 0)
+	w.publishRun(0, runLayout{isChecked: true, objectEntries: 200, options: block.FastOptions})
+	for _, format := range []string{
+		`sum(count_over_time(%s [7s]))`, `sum by (detected_level) (count_over_time(%s [7s]))`, `count_over_time(%s [7s])`,
+		`sum by (pod, service_name) (count_over_time(%s [7s]))`, `sum without (pod) (count_over_time(%s [7s]))`,
+		`sum(count_over_time(%s | pod="2" [7s]))`, `sum by (host) (count_over_time(%s | label_format host=pod [7s]))`,
+	} {
+		text := fmt.Sprintf(format, `{service_name="s0", pod!="4"} |= "red"`)
+		w.checkQuery(t, text, logql.Steps{Start: testStart, End: testStart + 70e9, Step: 7e9})
+		if statistics := w.checkQuery(t, text, logql.Steps{Start: testStart - 3e9, End: testStart + 70e9, Step: 5e9}); statistics.ProcessedLines > 0 {
+			t.Errorf("%s: the second count has scanned %d lines", text, statistics.ProcessedLines)
+		}
 	}
 }

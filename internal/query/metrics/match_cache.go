@@ -5,8 +5,8 @@ import (
 	"sort"
 
 	"ringlog/internal/block"
-	"ringlog/internal/block/frame"
 	"ringlog/internal/logql"
+	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
 )
 
@@ -26,27 +26,46 @@ type matchKey struct {
 // matchList holds what a count needs of those rows. It serves any steps, so a dashboard that repeats a filtered count scans only
 // the objects that are new. Objects are immutable, so it is never out of date.
 type matchList struct {
-	// Key i has the entries up to ends[i]. A key may repeat.
-	keys               frame.Strings
-	ends               []int
+	groups []matchGroup
+	size   int64
+	// groupIndexes finds a group by its key while the list is built.
+	groupIndexes map[string]int
+}
+
+// matchGroup holds the matches of the streams that differ only in labels which the leaf does not read. An object has a
+// hundred streams of a service, and most counts one group.
+type matchGroup struct {
+	key                model.StreamKey
 	timestamps, levels []int64
 }
 
-func (m *matchList) addRows(rows *block.Rows) {
-	for index, span := range rows.Spans {
-		if index == 0 || span.Stream != rows.Spans[index-1].Stream {
-			m.keys.Append(rows.GetKey(span.Stream))
-			m.ends = append(m.ends, 0)
-		}
-		m.timestamps = append(m.timestamps, rows.Timestamps[span.From:span.To]...)
-		m.levels = append(m.levels, rows.Levels[span.From:span.To]...)
-		m.ends[len(m.ends)-1] = len(m.timestamps)
-	}
+func (g *matchGroup) Len() int           { return len(g.timestamps) }
+func (g *matchGroup) Less(a, b int) bool { return g.timestamps[a] < g.timestamps[b] }
+func (g *matchGroup) Swap(a, b int) {
+	g.timestamps[a], g.timestamps[b] = g.timestamps[b], g.timestamps[a]
+	g.levels[a], g.levels[b] = g.levels[b], g.levels[a]
 }
 
-func (m *matchList) getMemoryBytes() int64 {
-	const structBytes = 256
-	return int64(structBytes + 2*m.keys.Size() + 12*cap(m.ends) + 16*cap(m.timestamps))
+// addRows adds the selected rows. isRead reports whether the leaf reads a label.
+func (m *matchList) addRows(rows *block.Rows, isRead func(name []byte) bool) {
+	// matchBytes allows for the unused capacity of the slices.
+	const groupBytes, matchBytes = 128, 24
+	if m.groupIndexes == nil {
+		m.groupIndexes = map[string]int{}
+	}
+	var key model.StreamKey
+	for _, span := range rows.Spans {
+		key = rows.GetKey(span.Stream).AppendSelected(key[:0], isRead)
+		index, exists := m.groupIndexes[string(key)]
+		if !exists {
+			index, m.size = len(m.groups), m.size+int64(groupBytes+2*len(key))
+			m.groups, m.groupIndexes[string(key)] = append(m.groups, matchGroup{key: slices.Clone(key)}), index
+		}
+		group := &m.groups[index]
+		group.timestamps = append(group.timestamps, rows.Timestamps[span.From:span.To]...)
+		group.levels = append(group.levels, rows.Levels[span.From:span.To]...)
+		m.size += matchBytes * int64(span.To-span.From)
+	}
 }
 
 func (s *scanTask) getMatchKey(section *snapshot.Section) matchKey {
@@ -55,7 +74,11 @@ func (s *scanTask) getMatchKey(section *snapshot.Section) matchKey {
 
 // countCachedMatches adds the sections whose matches are cached to the partial, and removes them from the task. It starts a list
 // for each of the others that the task scans whole.
-func (s *scanTask) countCachedMatches() error {
+func (s *scanTask) countCachedMatches(leaf *logql.Leaf) error {
+	names, readsAllLabels := leaf.Pipeline.GetLabelNames(), leaf.Pipeline.Columns().AllMetadata
+	s.readsLabel = func(name []byte) bool {
+		return readsAllLabels || slices.ContainsFunc(names, func(read string) bool { return read == string(name) })
+	}
 	sections := s.task.Sections
 	s.task.Sections = nil
 	for index, section := range sections {
@@ -68,18 +91,16 @@ func (s *scanTask) countCachedMatches() error {
 			s.task.Sections = append(s.task.Sections, section)
 			continue
 		}
-		start := 0
-		for stream, end := range cached.ends {
-			if err := s.addMatches(cached.keys.Get(stream), cached.timestamps[start:end], cached.levels[start:end]); err != nil {
+		for _, group := range cached.groups {
+			if err := s.addMatches(group.key, group.timestamps, group.levels); err != nil {
 				return err
 			}
-			start = end
 		}
 	}
 	return nil
 }
 
-// addMatches counts those entries of a stream that lie in the cell, which may be a part of the steps' range.
+// addMatches counts those entries of a group that lie in the cell, which may be a part of the steps' range.
 func (s *scanTask) addMatches(key []byte, timestamps, levels []int64) error {
 	timeRange := s.parameters.Cell.TimeRange
 	from, _ := slices.BinarySearch(timestamps, timeRange.Min)
@@ -97,9 +118,9 @@ func (s *scanTask) recordMatches(rows *block.Rows) {
 	if list == nil {
 		return
 	}
-	list.addRows(rows)
+	list.addRows(rows, s.readsLabel)
 	maxBytes := minMatchListBytes + section.Summary.RawBytes/rawBytesPerListByte
-	if !s.leafPartial.IsDecidedByHead(rows) || list.getMemoryBytes() > maxBytes {
+	if !s.leafPartial.IsDecidedByHead(rows) || list.size > maxBytes {
 		delete(s.newMatches, section)
 	}
 }
@@ -107,7 +128,11 @@ func (s *scanTask) recordMatches(rows *block.Rows) {
 // cacheMatches ends a scan that has succeeded.
 func (s *scanTask) cacheMatches() {
 	for section, list := range s.newMatches {
+		for index := range list.groups {
+			sort.Sort(&list.groups[index])
+		}
 		key := s.getMatchKey(section)
-		s.matchCache.Set(key, list, list.getMemoryBytes()+int64(len(key.objectKey)+len(key.query.Text)))
+		list.groupIndexes = nil
+		s.matchCache.Set(key, list, list.size+int64(len(key.objectKey)+len(key.query.Text)))
 	}
 }

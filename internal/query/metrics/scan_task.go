@@ -25,8 +25,9 @@ type scanTask struct {
 	summaries   *memory.Cache[string, *summary.Summary]
 	matchCache  *memory.Cache[matchKey, *matchList]
 	aggregates  *memory.Cache[aggregateKey, *metric.Fragment]
-	// newMatches holds the lists that the scan builds.
+	// newMatches holds the lists that the scan builds, which keep the labels that readsLabel selects.
 	newMatches map[*snapshot.Section]*matchList
+	readsLabel func(name []byte) bool
 	candidates deduplicate.CandidateSet
 	// duplicateCounts holds the elements of Duplicates that have not been found yet.
 	duplicateCounts map[deduplicate.Copy]int
@@ -106,7 +107,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	// Only Partial.AddRows loads timestamps on demand.
 	options.SkipTimes = leaf != nil && len(s.candidates.Sorted)+len(parameters.CachesMatches) == 0 && !s.dependsOnOrder
 	if len(parameters.CachesMatches) > 0 {
-		err = s.countCachedMatches()
+		err = s.countCachedMatches(leaf)
 	} else if len(parameters.Summaries) > 0 {
 		err = s.countSummaries(ctx, leaf)
 	}

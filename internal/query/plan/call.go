@@ -30,6 +30,8 @@ const (
 	minWeightPerSecond = 200 << 20
 	// fetchTimePerByte is 10 MB/s, which a busy one-core node can spare.
 	fetchTimePerByte = 100 * time.Nanosecond
+	// lightFetchDivisor is the inverse of the part of an object that a light task reads: its index, summary or heads.
+	lightFetchDivisor = 16
 	// maxEagerReplyBytes is the size of the first replies of a Scatter, which are decoded concurrently.
 	maxEagerReplyBytes = 4 << 20
 )
@@ -103,13 +105,7 @@ func (s *scatter[Parameters, Result]) runHedged(ctx context.Context, planned bat
 func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned batch, attemptCount int) ([]*outcome[Parameters, Result], error) {
 	target, _ := s.router.getPeer(planned.node)
 	weight := s.sumWeights(planned.indexes)
-	// A hedge must fetch the sections. That loads the cluster just when it is slow, so it waits at least as long as it would take.
-	var fetchTime time.Duration
-	for _, index := range planned.indexes {
-		if section := s.job.Sources[index].Section; section != nil {
-			fetchTime += time.Duration(section.Summary.Length) * fetchTimePerByte
-		}
-	}
+	fetchTime := s.estimateFetchTime(planned.indexes)
 	wasExcluded := s.router.isExcluded(planned.node)
 	// Each attempt that is not counted excludes a further node, so there are finitely many.
 	isNewlyUnreachable := func() bool { return !wasExcluded && s.router.excludeIfUnreachable(planned.node) }
@@ -155,6 +151,26 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 		}
 		return outcomes, err
 	})
+}
+
+// estimateFetchTime returns how long a hedge would take to fetch the indexed sections. That loads the cluster just when
+// it is slow, so it waits at least as long. The objects of a manifest are divided among all other workers.
+func (s *scatter[Parameters, Result]) estimateFetchTime(indexes []int) time.Duration {
+	var level0Bytes, objectBytes, objectCount int64
+	for _, index := range indexes {
+		if section := s.job.Sources[index].Section; section != nil && section.Object == nil {
+			level0Bytes += section.Summary.Length
+		} else if section != nil {
+			objectBytes, objectCount = objectBytes+section.Summary.Length, objectCount+1
+		}
+	}
+	if objectCount > 1 && s.job.Key == nil && s.job.PlacementKeys == nil {
+		objectBytes /= max(min(objectCount, int64(len(s.router.workers().Nodes)-1)), 1)
+	}
+	if s.job.IsLight {
+		objectBytes /= lightFetchDivisor
+	}
+	return time.Duration(level0Bytes+objectBytes) * fetchTimePerByte
 }
 
 // callNode returns one outcome, or none if the job does not need the batch any more.

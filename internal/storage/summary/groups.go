@@ -47,9 +47,7 @@ func groupStreams(keys *frame.Strings, entryCount int, groupKeys *frame.Strings)
 	var next uint16
 	for stream, group := range groups {
 		if group == next {
-			labels := model.StreamKey(keys.Get(stream)).Labels()
-			labels = slices.DeleteFunc(labels, func(label model.Label) bool { return !isKept[label.Name] })
-			groupKeys.Append(model.AppendStreamKey(nil, labels))
+			groupKeys.Append(model.StreamKey(keys.Get(stream)).AppendSelected(nil, func(name []byte) bool { return isKept[string(name)] }))
 			next++
 		}
 	}
