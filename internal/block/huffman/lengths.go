@@ -4,29 +4,41 @@ package huffman
 import (
 	"math"
 	"slices"
+	"sync"
 )
+
+// scratch holds the arrays of ComputeLengths. On the stack, they would make the goroutine of each push grow its own.
+type scratch struct {
+	// A key is a count times 256, plus its symbol.
+	keys, sortedKeys [256]uint64
+	// The inner nodes of the tree follow the leaves, and are created in ascending order of their weights.
+	weights [2 * 256]uint32
+	parents [2 * 256]uint16
+	depths  [2 * 256]uint8
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // ComputeLengths sets the length, of at most maxBits, of each symbol with a positive count. There must be from 2 to
 // 1<<maxBits such symbols. The code is complete. It returns one more than the greatest symbol, and the total length of the codes.
 func ComputeLengths(lengths *[256]uint8, counts []uint32, maxBits uint8) (symbolCount, bitCount int) {
-	// A key is a count times 256, plus its symbol.
-	var keyBuffer, sortedBuffer [256]uint64
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
 	keyCount, total := 0, 0
 	for symbol, count := range counts {
-		keyBuffer[uint8(keyCount)] = uint64(count)<<8 | uint64(symbol)
+		s.keys[uint8(keyCount)] = uint64(count)<<8 | uint64(symbol)
 		keyCount += int(-uint64(count) >> 63)
 		total += int(count)
 	}
-	symbolCount = int(byte(keyBuffer[keyCount-1])) + 1
-	keys := sortKeys(&sortedBuffer, keyBuffer[:keyCount], total)
-	var depths [2 * 256]uint8
+	symbolCount = int(byte(s.keys[keyCount-1])) + 1
+	keys := sortKeys(&s.sortedKeys, s.keys[:keyCount], total)
 	// A higher minimum weight gives a flatter tree.
-	for minWeight := uint32(total>>maxBits + 1); computeDepths(&depths, keys, minWeight) > maxBits; {
+	for minWeight := uint32(total>>maxBits + 1); s.computeDepths(keys, minWeight) > maxBits; {
 		minWeight += minWeight/2 + 1
 	}
 	for leaf, key := range keys {
-		lengths[byte(key)] = depths[leaf]
-		bitCount += int(key>>8) * int(depths[leaf])
+		lengths[byte(key)] = s.depths[leaf]
+		bitCount += int(key>>8) * int(s.depths[leaf])
 	}
 	return symbolCount, bitCount
 }
@@ -55,15 +67,14 @@ func sortKeys(dst *[256]uint64, keys []uint64, maxCount int) []uint64 {
 }
 
 // computeDepths builds the Huffman tree of the sorted keys. It sets the depth of each, and returns the greatest.
-func computeDepths(depths *[2 * 256]uint8, keys []uint64, minWeight uint32) uint8 {
-	// The inner nodes follow the leaves, and are created in ascending order of their weights.
-	var weights [2 * 256]uint32
-	var parents [2 * 256]uint16
+func (s *scratch) computeDepths(keys []uint64, minWeight uint32) uint8 {
+	weights, parents, depths := &s.weights, &s.parents, &s.depths
 	for leaf, key := range keys {
 		weights[leaf] = max(uint32(key>>8), minWeight)
 	}
 	leaf, inner, root := 0, len(keys), 2*len(keys)-2
 	for parent := len(keys); parent <= root; parent++ {
+		weights[parent] = 0
 		for range 2 {
 			child := inner
 			if leaf < len(keys) && (inner == parent || weights[leaf] <= weights[inner]) {
