@@ -33,13 +33,16 @@ func appendFrame(dst, key, value []byte) []byte {
 	header[versionField] = formatVersion
 	littleEndian.PutUint16(header[keyLengthField:], uint16(len(key)))
 	littleEndian.PutUint32(header[valueLengthField:], uint32(len(value)))
-	return append(append(append(dst, header[:]...), key...), value...)
+	start := len(dst)
+	dst = append(append(append(dst, header[:]...), key...), value...)
+	// The bytes are in this core's cache now, and would not be in that of the writer goroutine.
+	littleEndian.PutUint32(dst[start+dataCRCField:], envelope.Checksum(dst[start+frameHeaderBytes:]))
+	return dst
 }
 
 func (f frame) finishHeader(segment uint64, syncedOffset uint32) {
 	littleEndian.PutUint64(f[segmentField:], segment)
 	littleEndian.PutUint32(f[syncedOffsetField:], syncedOffset)
-	littleEndian.PutUint32(f[dataCRCField:], envelope.Checksum(f[frameHeaderBytes:f.length()]))
 	littleEndian.PutUint32(f[headerCRCField:], envelope.Checksum(f[:headerCRCField]))
 }
 
