@@ -57,6 +57,9 @@ type Client struct {
 	config          ClientConfig
 	openConnections prometheus.Gauge
 	newLinks        *prometheus.CounterVec
+	requests        *prometheus.CounterVec
+	// requestCounters caches the elements of requests by method ID.
+	requestCounters sync.Map
 	failures        prometheus.Counter
 	queueRefusals   prometheus.Counter
 	crossZoneBytes  prometheus.Counter
@@ -88,6 +91,8 @@ func NewClient(config ClientConfig) *Client {
 			Name: "ringlog_rpc_connections", Help: "Open outgoing RPC connections."}),
 		newLinks: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "ringlog_rpc_new_connections_total", Help: "Outgoing RPC connections without reconnections, by the ID of the first method."}, []string{"method"}),
+		requests: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "ringlog_rpc_requests_total", Help: "Requests to other nodes, by the ID of their method."}, []string{"method"}),
 		failures: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_rpc_connection_failures_total", Help: "Outgoing RPC connections that failed or could not be opened."}),
 		queueRefusals: metrics.NewCounter(prometheus.CounterOpts{
@@ -191,7 +196,6 @@ func (c *Client) startRequest(r *request, parts [][]byte) (spaceAvailable <-chan
 		return nil
 	}
 	if local := c.config.Local; local != nil && r.peer == local.GetPeer() {
-		local.countRequestBytes(r.method.Class, sumLengths(parts))
 		local.serveLocal(r, parts)
 		return nil
 	}
@@ -202,9 +206,18 @@ func (c *Client) startRequest(r *request, parts [][]byte) (spaceAvailable <-chan
 	if err != nil {
 		r.fail(status.Unavailable, err)
 	} else if spaceAvailable == nil {
+		c.countRequest(r.method)
 		c.countPayloadBytes(r.peer, sumLengths(parts))
 	}
 	return spaceAvailable
+}
+
+func (c *Client) countRequest(method Method) {
+	counter, isCached := c.requestCounters.Load(method.ID)
+	if !isCached {
+		counter, _ = c.requestCounters.LoadOrStore(method.ID, c.requests.WithLabelValues(strconv.Itoa(int(method.ID))))
+	}
+	counter.(prometheus.Counter).Inc()
 }
 
 func (c *Client) countPayloadBytes(peer model.Peer, byteCount int) {

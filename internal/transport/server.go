@@ -59,15 +59,16 @@ type Server struct {
 	suspension      suspension
 	exclusiveMethod atomic.Pointer[Method]
 	loadReport      atomic.Uint32
-	writeBytes      atomic.Int64
 	// refusalLogTicks limits the warnings about refused connections, which anyone can cause.
 	refusalLogTicks <-chan time.Time
 }
 
 // handler has exactly one function.
 type handler struct {
-	blocking func(ctx context.Context, request []byte) ([]byte, error)
-	async    func(request []byte, reply func([]byte, error))
+	// borrowsRequest is set if the request of blocking may be reused once its reply is queued.
+	borrowsRequest bool
+	blocking       func(ctx context.Context, request []byte) ([]byte, error)
+	async          func(request []byte, reply func([]byte, error))
 }
 
 // Listen binds the listen address. Connections are served once Run is called.
@@ -97,6 +98,11 @@ func (s *Server) GetPeer() model.Peer {
 // deadline, on cancellation and when the connection fails. It must not modify the response after it returns.
 func (s *Server) Handle(method Method, handle func(ctx context.Context, request []byte) ([]byte, error)) {
 	s.register(method, &handler{blocking: handle})
+}
+
+// HandleBorrowing is Handle for large and frequent requests. They come from a pool, so handle must not retain them.
+func (s *Server) HandleBorrowing(method Method, handle func(ctx context.Context, request []byte) ([]byte, error)) {
+	s.register(method, &handler{blocking: handle, borrowsRequest: true})
 }
 
 // HandleAsync registers handle, which runs on the connection's read goroutine (on the caller's goroutine for a local
@@ -200,13 +206,4 @@ func newHandlerContext(parent context.Context, timeout time.Duration) (context.C
 		return context.WithCancel(parent)
 	}
 	return context.WithTimeout(parent, timeout)
-}
-
-// TakeWriteBytes returns the size of the records and pushes that the server has received since the last call.
-func (s *Server) TakeWriteBytes() int64 { return s.writeBytes.Swap(0) }
-
-func (s *Server) countRequestBytes(class Class, size int) {
-	if class.getWireClass() == ClassWrite {
-		s.writeBytes.Add(int64(size))
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/status"
 	"ringlog/internal/version"
 )
@@ -16,9 +17,8 @@ import (
 const (
 	// maxRunningHandlers limits the blocking handlers of one connection.
 	maxRunningHandlers = 4096
-	// Read buffers are held while a connection is idle, so only the few connections that carry records get a large one.
-	readBufferBytes      = 4 << 10
-	writeClassReadBuffer = 32 << 10
+	// readBufferBytes is small because crypto/tls has its own buffer. Payloads above it are copied only once.
+	readBufferBytes = 4 << 10
 )
 
 // serverConnection is the accepting end of a connection.
@@ -26,7 +26,6 @@ type serverConnection struct {
 	server *Server
 	queue  *sendQueue
 	reader frameReader
-	class  Class
 	// isAnonymous is set for a TLS client without a certificate. anonymousBytes is the size of the frames that it has sent.
 	isAnonymous    bool
 	anonymousBytes int
@@ -66,16 +65,11 @@ func (s *Server) serveSocket(socket net.Conn) {
 		}
 		return
 	}
-	c.class = class
-	bufferBytes := readBufferBytes
-	if class == ClassWrite {
-		bufferBytes = writeClassReadBuffer
-	}
 	if class == ClassBulk {
 		// The handler of a forwarded push reserves its body itself.
 		c.requests = newConnectionMemory(s.config.Memory, name)
 	}
-	c.reader = frameReader{bufio.NewReaderSize(stream, bufferBytes), c.sendPong}
+	c.reader = frameReader{bufio.NewReaderSize(stream, readBufferBytes), c.sendPong}
 	s.tasks.Go(func() {
 		defer cancel(nil)
 		_ = c.queue.writeTo(ctx, stream) // The read loop fails too, and logs the end of the connection.
@@ -101,7 +95,6 @@ func (c *serverConnection) serveFrame(ctx context.Context) error {
 	}
 	switch header.kind {
 	case kindRequest:
-		c.server.countRequestBytes(c.class, header.payloadSize)
 		return c.serveRequest(ctx, header)
 	case kindCancel:
 		c.cancelHandler(header.requestID)
@@ -125,7 +118,12 @@ func (c *serverConnection) serveRequest(ctx context.Context, header frameHeader)
 	if h.async != nil {
 		return c.reader.visitPayload(header.payloadSize, func(request []byte) { h.async(request, reply) })
 	}
-	request := make([]byte, header.payloadSize)
+	var request []byte
+	if h.borrowsRequest {
+		request = bufferpool.Get(header.payloadSize)[:header.payloadSize]
+	} else {
+		request = make([]byte, header.payloadSize)
+	}
 	if err := c.reader.readPayload(request); err != nil {
 		return err
 	}
@@ -144,6 +142,9 @@ func (c *serverConnection) serveRequest(ctx context.Context, header frameHeader)
 	c.server.tasks.Go(func() {
 		defer c.cancelHandler(requestID)
 		defer c.releaseRequest(header.payloadSize)
+		if h.borrowsRequest {
+			defer bufferpool.Put(request)
+		}
 		c.server.runBlocking(handlerContext, h, request, func(response []byte, err error) {
 			c.queue.waitForSpace()
 			// After the connection has failed, err is probably a cancellation that the caller did not request.

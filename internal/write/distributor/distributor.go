@@ -122,8 +122,8 @@ func New(config Config) *Distributor {
 	}
 	d.partitions = peer.NewTable(d.getReachability)
 	d.metrics = newMetrics(d)
-	config.Server.Handle(transport.MethodForwardPush, d.serveForward)
-	config.Server.Handle(transport.MethodRelayPush, d.serveRelay)
+	config.Server.HandleBorrowing(transport.MethodForwardPush, d.serveForward)
+	config.Server.HandleBorrowing(transport.MethodRelayPush, d.serveRelay)
 	transport.HandleTyped(config.Server, transport.MethodRenewRateLease, d.serveRenewal)
 	return d
 }

@@ -146,7 +146,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	// The body is in memory already, so it must not wait in a queue. The sender, which has reserved memory for it,
 	// processes a declined push.
-	reservation, isGranted := d.config.Memory.TryReserve(memory.Request{Class: memory.PushBody, Tenant: header.Tenant, Bytes: int64(len(message))})
+	reservation, isGranted := d.config.Memory.TryReserve(memory.Request{Class: memory.PushBody, Tenant: header.Tenant, Bytes: int64(cap(message))})
 	defer reservation.Release()
 	if d.config.Rings.Current() == nil || !isGranted || d.catchUpWithSender(ctx, header) != nil {
 		return transport.Marshal(forwardResponse{IsDeclined: true, Code: status.Unavailable, Message: "the distributor has no memory, no ring or outdated settings"})
