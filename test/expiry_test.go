@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,8 +28,6 @@ func TestLinesThatHadExpiredAtACompactionNeverReturn(t *testing.T) {
 	cluster.runAdmin(t, "compact").requireExit(0)
 	cluster.runAdmin(t, "tenant", "unset", "acme", "retention").requireExit(0)
 	requireEqual(t, 0, countLines(1))
-	store := cluster.openBucket(t)
-	requireEqual(t, nil, append(listKeys(t, store, "tenants/acme/"), listKeys(t, store, "level0/")...))
 
 	restartProcesses(t, cluster.Nodes[2])
 	cluster.runAdmin(t, "rebuild", "manifests/acme", "--confirm").requireExit(0)
@@ -46,7 +45,7 @@ func expireBesideUnflushedStream(t *testing.T, cluster testCluster) stream {
 	cluster.runAdmin(t, "compact").requireExit(0)
 	unflushed := newStream(labels{"app": "a"}, baseTime.Add(-20*24*time.Hour), "unflushed")
 	client.push(unflushed)
-	cluster.runAdmin(t, "tenant", "set", "acme", "retention=7d", "--confirm").requireExit(0)
+	cluster.runAdmin(t, "tenant", "set", "acme", "retention=7d", "delete_request_cancel_period=1s", "--confirm").requireExit(0)
 	waitUntil(t, "the published line has expired", func() bool { return cluster.verifyBucket(t).StoredEntries == 0 })
 	return unflushed
 }
@@ -58,16 +57,41 @@ func lengthenAfterPartialExpiry(t *testing.T, cluster testCluster) stream {
 	return unflushed
 }
 
-func TestLongerRetentionReturnsStoredLinesBeforeTheCutoffOfAnExpiry(t *testing.T) {
+func TestResetOfTheCutoffReturnsTheStoredLinesBeforeIt(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--compaction-interval=3s", "--flush-interval=10m"}})
 	client := cluster.getClient(t, 0, "acme")
 	unflushed := lengthenAfterPartialExpiry(t, cluster)
+	cluster.runAdmin(t, "compact").requireExit(0)
+	requireEqual(t, 0, len(client.queryLines(`{app="a"}`, "since=25d")))
+	client.sendJSONPush(encodeJSONPush(unflushed)).requireStatus(http.StatusBadRequest)
+	requireEqual(t, true, strings.Contains(cluster.runAdmin(t, "tenant", "get", "acme").stdout, "reset-cutoff"))
+	cluster.runAdmin(t, "tenant", "reset-cutoff", "acme").requireExit(1)
+	cluster.runAdmin(t, "tenant", "reset-cutoff", "acme", "--confirm").requireExit(0)
 	for range 2 {
 		requireEqual(t, []string{"unflushed"}, client.queryLines(`{app="a"}`, "since=25d"))
 		client.push(unflushed)
 		cluster.runAdmin(t, "compact").requireExit(0)
 	}
+}
+
+// The tenant "new" has no lines at its change, so its expiry shows that background passes have run since.
+func TestMistakenShorterRetentionIsUndoneWithinTheCancelPeriod(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--compaction-interval=1s"}})
+	client := cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime.Add(-10*24*time.Hour), "kept"))
+	cluster.runAdmin(t, "compact").requireExit(0)
+	for _, tenant := range []string{"acme", "new"} {
+		cluster.runAdmin(t, "tenant", "set", tenant, "retention=1m", "--confirm").requireExit(0)
+	}
+	requireEqual(t, 0, len(client.queryLines(`{app="a"}`, "since=20d")))
+	cluster.getClient(t, 0, "new").push(newStream(labels{"app": "a"}, time.Now().Add(-54*time.Second), "expired"))
+	cluster.flush(t)
+	cluster.getClient(t, 0, "").send(http.MethodPost, "/admin/cluster/publish", nil).requireStatus(http.StatusNoContent)
+	waitUntil(t, "the line of the new tenant has expired", func() bool { return cluster.verifyBucket(t).StoredEntries <= 1 })
+	cluster.runAdmin(t, "tenant", "unset", "acme", "retention").requireExit(0)
+	requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`, "since=20d"))
 }
 
 func TestPushOfLinesThatMayBeRemovedIsRejected(t *testing.T) {
@@ -84,7 +108,7 @@ func TestPushOfLinesThatMayBeRemovedIsRejected(t *testing.T) {
 	requireEqual(t, []string{"exempt", "recent", "unselected"}, slices.Sorted(slices.Values(client.queryLines(`{app=~".+"}`, "since=20d"))))
 }
 
-func TestLateCopyOfExpiredLinesStaysHiddenBesideTheirImport(t *testing.T) {
+func TestLateCopyOfExpiredLinesStaysHidden(t *testing.T) {
 	t.Parallel()
 	checkLateCopyIsHidden(t, startCluster(t, localcluster.Config{NodeCount: 3}))
 }
@@ -118,13 +142,11 @@ func checkLateCopyIsHidden(t *testing.T, cluster testCluster) {
 		restoreObjects()
 		cluster.runAdmin(t, "rebuild", "manifests/"+tenant, "--confirm").requireExit(0)
 		requireLines("recent")
-		for range 2 {
-			client.push(imported)
-			requireLines("imported", "recent")
+		for _, retention := range []string{"40d", "50d"} {
+			client.sendJSONPush(encodeJSONPush(imported)).requireStatus(http.StatusBadRequest)
 			cluster.runAdmin(t, "compact").requireExit(0)
-			requireLines("imported", "recent")
-			cluster.runAdmin(t, "tenant", "set", tenant, "retention=40d").requireExit(0)
+			requireLines("recent")
+			cluster.runAdmin(t, "tenant", "set", tenant, "retention="+retention).requireExit(0)
 		}
 	}
-	requireEqual(t, int64(4), cluster.verifyBucket(t).StoredEntries)
 }

@@ -21,6 +21,7 @@ func TestFilteredImportOfALargeTieAfterAnExpiryStoresNoLineAgain(t *testing.T) {
 	cluster.compact(t, 0)
 	requireEqual(t, int64(0), cluster.verifyBucket(t).StoredEntries)
 	cluster.runAdmin(t, "tenant", "set", "expired", "retention=30d").requireExit(0)
+	cluster.runAdmin(t, "tenant", "reset-cutoff", "expired", "--confirm").requireExit(0)
 
 	var batch client.Batch
 	batch.StartStream([]byte(`{app="a"}`))

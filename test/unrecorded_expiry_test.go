@@ -1,6 +1,7 @@
 package test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -10,9 +11,8 @@ import (
 	"ringlog/internal/localcluster"
 )
 
-// Each case stores the expired objects again, as a paused writer would, and a rebuild lists them. Without the record of the
-// expiry, that copy equals a line that was only hidden.
-func TestLateCopyIsHiddenOnlyByARecordOfItsExpiry(t *testing.T) {
+// Each case stores the expired objects again, as a paused writer would, and a rebuild lists them.
+func TestLateCopyStaysHiddenAfterDamageOfItsManifest(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	store := cluster.openBucket(t)
@@ -48,34 +48,19 @@ func TestLateCopyIsHiddenOnlyByARecordOfItsExpiry(t *testing.T) {
 			for _, prefix := range testCase.deletedPrefixes {
 				requireNoError(t, store.Delete(t.Context(), prefix+tenant))
 			}
-			expectedExit := 0
 			if testCase.isRebuilt {
 				rebuildManifest(t, tenant)
-			} else if testCase.isCorrupt {
-				expectedExit = 1 // The retention applies, but its fence fails.
 			}
-			cluster.runAdmin(t, "tenant", "unset", tenant, "retention").requireExit(expectedExit)
-			// The fence of the longer retention also runs in the background, and deletes the copy unless a manifest lists it.
-			waitUntil(t, "the manifest lists the copy", func() bool {
-				restoreObjects()
-				rebuildManifest(t, tenant)
-				manifest, err := catalog.NewStore(catalog.Config{Bucket: store}).ReadManifest(t.Context(), tenant)
-				requireNoError(t, err)
-				return manifest.GetTimeRange().Contains(oldTime.UnixNano())
-			})
-			if tenant == "rebuilt" {
-				requireLines("retained")
-			} else {
-				requireLines("expired", "imported", "retained")
-			}
-			client.push(imported)
+			cluster.runAdmin(t, "tenant", "unset", tenant, "retention").requireExit(0)
+			restoreObjects()
+			rebuildManifest(t, tenant)
+			manifest, err := catalog.NewStore(catalog.Config{Bucket: store}).ReadManifest(t.Context(), tenant)
+			requireNoError(t, err)
+			requireEqual(t, true, manifest.GetTimeRange().Contains(oldTime.UnixNano()))
+			requireLines("retained")
 			cluster.runAdmin(t, "tenant", "set", tenant, "retention=40d").requireExit(0)
 			cluster.runAdmin(t, "compact").requireExit(0)
-			if tenant == "rebuilt" {
-				requireLines("imported", "retained")
-			} else {
-				requireLines("expired", "imported", "retained")
-			}
+			requireLines("retained")
 		})
 	}
 }
@@ -98,8 +83,7 @@ func TestLateCopyStaysHiddenAfterARepairOfTheSettings(t *testing.T) {
 	restoreObjects()
 	cluster.runAdmin(t, "rebuild", "manifests/acme", "--confirm").requireExit(0)
 	requireEqual(t, []string{"retained"}, client.queryLines(`{app="a"}`, "since=20d"))
-	client.push(expired)
-	requireEqual(t, 2, len(client.queryLines(`{app="a"}`, "since=20d")))
+	client.sendJSONPush(encodeJSONPush(expired)).requireStatus(http.StatusBadRequest)
 }
 
 // saveTenantObjects returns a function that stores the current objects of tenant again.

@@ -34,11 +34,15 @@ func newLifecycleCommands(f *adminFlags) []*cobra.Command {
 	deletion.Long = "Refuse the requests of a tenant, revoke its tokens, and erase its lines, overrides and rules. This cannot be canceled.\n" +
 		"Its usage stays, and so do backups. Once the status is processed, 'resume' makes the ID usable again."
 	deletion.Flags().BoolVar(&isConfirmed, "confirm", false, "allow the deletion")
+	reset := newCommand("reset-cutoff", "Accept lines that precede the cutoff of an earlier, shorter retention")
+	reset.Long = "After a longer retention, the lines that had expired stay hidden, and pushes of their age are rejected.\n" +
+		"This ends both, as for an import. Any remaining copies of expired lines become visible."
+	reset.Flags().BoolVar(&isConfirmed, "confirm", false, "allow copies of expired lines to return")
 	for _, command := range []*cobra.Command{status, deletion} {
 		command.Flags().BoolVar(&shouldWait, "wait", false, "return when every delete request of the tenant is processed")
 	}
 	return []*cobra.Command{
-		status, deletion,
+		status, deletion, reset,
 		newCommand("suspend", "Refuse all requests of a tenant with status 403, and keep its lines"),
 		newCommand("resume", "Accept the requests of a suspended or deleted tenant again"),
 	}

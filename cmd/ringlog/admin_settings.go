@@ -15,7 +15,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/backup"
-	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 	"ringlog/internal/version"
 	"ringlog/internal/wait"
@@ -63,8 +62,7 @@ func (f *adminFlags) adaptRegistryCommand(run registryCommand, isReadOnly bool) 
 			active, err := readClusterVersion()
 			return err == nil && active >= feature.Version
 		}
-		manifests := catalog.NewStore(catalog.Config{Bucket: store})
-		registry.SetExpiryReader(manifests.ReadExpiries, tenant.StoredEntries{FindHarmlessCutoff: compactor.New(compactor.Config{Store: manifests}).FindHarmlessCutoff})
+		registry.SetExpiryReader(catalog.NewStore(catalog.Config{Bucket: store}).ReadExpiries)
 		return run(command, bucketRegistry{registry, store, command.CommandPath()}, arguments)
 	})
 }

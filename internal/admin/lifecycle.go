@@ -48,7 +48,7 @@ func (c *Client) GetLifecycle(ctx context.Context, tenantID string) (Lifecycle, 
 	return fetchJSON[Lifecycle](ctx, c, http.MethodGet, "/tenants/"+url.PathEscape(tenantID)+"/lifecycle", nil, nil)
 }
 
-// ChangeLifecycle applies action, which is suspend, resume or delete. Only the last needs isConfirmed.
+// ChangeLifecycle applies action, which is suspend, resume, delete or reset-cutoff. The last two need isConfirmed.
 func (c *Client) ChangeLifecycle(ctx context.Context, tenantID, action string, isConfirmed bool) (Lifecycle, error) {
 	var parameters url.Values
 	if isConfirmed {

@@ -167,6 +167,10 @@ func PrintTenant(output io.Writer, described Tenant) {
 	}
 	printTable(output, rows)
 	fmt.Fprintf(output, "\nTenant %s writes to %d partitions.\n", described.ID, described.ShardSize)
+	for _, cutoff := range described.Cutoffs {
+		fmt.Fprintf(output, "Its lines of %s up to %s have expired under an earlier retention; see 'reset-cutoff'.\n",
+			cutoff.Selector, formatTime(cutoff.Time))
+	}
 }
 
 // PrintTenants prints the main limits of each tenant, after the defaults.

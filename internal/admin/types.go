@@ -2,6 +2,8 @@
 package admin
 
 import (
+	"time"
+
 	"ringlog/internal/model"
 	"ringlog/internal/tenant"
 )
@@ -31,8 +33,17 @@ type Tenant struct {
 	Limits tenant.Overrides `json:"limits"`
 	// Overrides holds the values that were set through the operator endpoints.
 	Overrides tenant.Overrides `json:"overrides"`
+	// Cutoffs holds, for each selector, the time up to which lines have expired under an earlier, shorter retention.
+	Cutoffs []Cutoff `json:"cutoffs,omitempty"`
 	// ShardSize is the number of partitions that take the tenant's writes, or 0 before the first ring.
 	ShardSize int `json:"shard_size"`
+}
+
+// Cutoff selects the lines up to Time of the streams that match Selector and none of ExemptSelectors.
+type Cutoff struct {
+	Selector        string    `json:"selector"`
+	ExemptSelectors []string  `json:"exempt_selectors,omitempty"`
+	Time            time.Time `json:"time"`
 }
 
 // TenantList describes the tenants that have settings, tokens or lines.

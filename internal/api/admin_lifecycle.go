@@ -21,6 +21,9 @@ func (s *server) registerLifecycleRoutes() {
 		}
 		return s.Tenants.DeleteTenant(request.Context(), id, s.Clock.Now(), isConfirmed(request))
 	}), admin.ConfirmParameter)
+	s.handleOperator("POST /admin/tenants/{id}/reset-cutoff", s.newLifecycleHandler(func(request *http.Request, id string) error {
+		return s.Tenants.ResetCutoffs(request.Context(), id, isConfirmed(request))
+	}), admin.ConfirmParameter)
 }
 
 // newLifecycleHandler returns a handler that applies change to the tenant in the request's path, and responds with its lifecycle.

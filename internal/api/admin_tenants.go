@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"ringlog/internal/admin"
 	"ringlog/internal/audit"
@@ -45,6 +46,11 @@ func (s *server) describeTenant(id string) admin.Tenant {
 	described := admin.Tenant{
 		ID: id, State: s.Tenants.GetLifecycle(id).State.String(),
 		Limits: s.Tenants.GetEffectiveValues(id).RedactURLs(), Overrides: s.Tenants.GetOverrides(id).RedactURLs(),
+	}
+	for _, floor := range s.Tenants.ListFloors(id) {
+		described.Cutoffs = append(described.Cutoffs, admin.Cutoff{
+			Selector: floor.Query, ExemptSelectors: floor.ExemptSelectors, Time: time.Unix(0, floor.TimeRange.Max).UTC(),
+		})
 	}
 	if current := s.Rings.Current(); current != nil {
 		described.ShardSize = current.GetWritePlacement().GetShardSize(id)

@@ -5,18 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
-	"ringlog/internal/bucket"
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
 
-// A commit that expires entries records its cutoff in the root. Only a change that lengthens the retention reads that record;
-// tenant/expired.go has the protocol. A root that has lost its record, or never had one, holds a model.NewUnknownExpiry instead.
+// A commit that expires entries records its cutoff in the root, for the usage and for tenant/cutoff_import.go. A root
+// that has lost its record, or never had one, holds a model.NewUnknownExpiry instead.
 
 const (
 	// unknownEndMargin covers the tolerance of the corrected clocks.
@@ -72,39 +69,19 @@ func (r *root) boundUnknownExpiry(end int64) {
 	}
 }
 
-// listAllTenants returns the tenants that have a root, a version marker or an object.
-func (s *Store) listAllTenants(ctx context.Context) (tenants []string, _ error) {
-	for _, prefix := range []string{manifestPrefix, markerPrefix + manifestPrefix} {
-		if err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
-			if tenant, isRoot := ParseManifestKey(strings.TrimPrefix(info.Key, markerPrefix)); isRoot {
-				tenants = append(tenants, tenant)
-			}
-			return nil
-		}); err != nil {
-			return nil, err
-		}
-	}
-	others, err := s.ListTenantsWithoutDocuments(bucket.WithSparseListing(ctx, path.Clean(tenantPrefix)))
-	return append(tenants, others...), err
-}
-
 // ReadExpiries is a tenant.ExpiryReader. It gives each root a new version first, so a commit in flight has either applied, or
-// evaluates its Change.CheckPrecondition again.
-func (s *Store) ReadExpiries(ctx context.Context, namedTenants []string, isSelected func(tenant string) bool) (map[string][]model.Expiry, error) {
-	if namedTenants == nil {
-		var err error
-		if namedTenants, err = s.listAllTenants(ctx); err != nil {
+// evaluates its Change.CheckPrecondition again. It skips damaged manifests.
+func (s *Store) ReadExpiries(ctx context.Context, tenants []string) (_ map[string][]model.Expiry, err error) {
+	if tenants == nil {
+		if tenants, err = s.ListTenants(ctx); err != nil {
 			return nil, err
 		}
 	}
-	tenants := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(namedTenants))), func(tenant string) bool { return !isSelected(tenant) })
 	expiries := make([][]model.Expiry, len(tenants))
 	if err := s.environment.RunUntilError(ctx, len(tenants), maxParallelExpiryReads, func(ctx context.Context, index int) (err error) {
 		tenant := tenants[index]
 		expiries[index], err = s.readFinalExpiries(ctx, tenant)
-		if IsDamage(err) || errors.Is(err, envelope.ErrUnsupportedVersion) {
-			expiries[index] = []model.Expiry{model.NewUnknownExpiry(model.UnboundedEnd)}
-		} else if err != nil {
+		if err != nil && !IsDamage(err) && !errors.Is(err, envelope.ErrUnsupportedVersion) {
 			return fmt.Errorf("read the expiries of tenant %q: %w", tenant, err)
 		}
 		return nil

@@ -27,25 +27,12 @@ func TestUnknownExpiryOfAnEarlierRootEndsAtItsConversion(t *testing.T) {
 		}
 		expected := map[string][]model.Expiry{testTenant: {model.NewUnknownExpiry(now.Add(time.Second).UnixMicro())}}
 		for range 2 {
-			actual, err := store.ReadExpiries(t.Context(), []string{"new", testTenant}, func(string) bool { return true })
+			actual, err := store.ReadExpiries(t.Context(), []string{"new", testTenant})
 			now = now.Add(time.Hour)
 			if err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("with hasCommit %t, the expiries are %v with the error %v; expected %v", hasCommit, actual, err, expected)
 			}
 		}
-	}
-}
-
-func TestTenantWithoutRootAndMarkerHasAnUnknownExpiry(t *testing.T) {
-	memory := buckettest.NewMemory()
-	replaceObjects(t, newTestStore(memory, PageLimits{}))
-	for _, prefix := range []string{"", markerPrefix} {
-		require.NoError(t, memory.Delete(t.Context(), prefix+ManifestKey(testTenant)))
-	}
-	expected := map[string][]model.Expiry{testTenant: {model.NewUnknownExpiry(model.UnboundedEnd)}}
-	actual, err := newTestStore(memory, PageLimits{}).ReadExpiries(t.Context(), nil, func(string) bool { return true })
-	if err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("the expiries are %v with the error %v; expected %v", actual, err, expected)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 )
 
 // FenceCommits closes every epoch of each of tenants. A conditional PUT that is in flight then fails, and its commit evaluates
-// Change.CheckPrecondition again. The uploads of a paused writer or of an unfinished rebuild, which may have expired entries,
+// Change.CheckPrecondition again. The uploads of a paused writer or of an unfinished rebuild, which may have deleted entries,
 // become garbage. It skips damaged manifests, and continues after the error of a tenant.
 func (s *Store) FenceCommits(ctx context.Context, tenants []string) error {
 	return s.environment.RunTasks(len(tenants), maxParallelPageReads, func(index int) error {

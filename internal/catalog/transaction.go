@@ -143,7 +143,7 @@ type Change struct {
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
 	// CheckPrecondition, if not nil, is called after each read of the root that the commit may replace. Its error ends
-	// the commit. A process that invalidates the precondition calls FenceCommits afterwards.
+	// the commit. A PUT that is in flight can apply after the precondition has ended.
 	CheckPrecondition func(context.Context) error
 	// dependents holds the spare objects that become ordinary ones because of IsDataLoss. For the usage, that publishes their entries.
 	dependents []Object

@@ -19,6 +19,8 @@ type Deletion struct {
 	ExemptSelectors []string `cbor:"3,keyasint,omitempty" json:"exempt_selectors,omitempty"`
 	// IsRetention is set if the end of TimeRange advances with the clock.
 	IsRetention bool `cbor:"4,keyasint,omitempty" json:"-"`
+	// IsFloor is set, with IsRetention, for the cutoff of an earlier retention. No purge applies it.
+	IsFloor bool `cbor:"-" json:"-"`
 	// IsCancelable is set if no purge applies the deletion yet.
 	IsCancelable bool `cbor:"-" json:"-"`
 	// Created, unless it is 0, is a time in Unix microseconds before which no purge has applied the deletion.
@@ -86,10 +88,20 @@ func (d Deletions) GetLastArrivalEnd() (arrivalEnd int64) {
 	return arrivalEnd
 }
 
+// ContainsExpiries reports whether d selects all that the floors and the deletions by arrival of other select.
+func (d Deletions) ContainsExpiries(other Deletions) bool {
+	return d.GetLastArrivalEnd() == other.GetLastArrivalEnd() && !slices.ContainsFunc(other, func(floor Deletion) bool {
+		return floor.IsFloor && !slices.ContainsFunc(d, func(known Deletion) bool {
+			return known.HasSameSelectors(floor) && known.TimeRange.ContainsRange(floor.TimeRange)
+		})
+	})
+}
+
 // SelectSettled returns the elements whose effect within timeRange no longer changes. A purge records their digest.
 func (d Deletions) SelectSettled(timeRange TimeRange) Deletions {
 	return slices.DeleteFunc(slices.Clone(d), func(deletion Deletion) bool {
-		return deletion.IsCancelable || deletion.IsRetention && !deletion.TimeRange.ContainsRange(timeRange)
+		return deletion.IsCancelable || deletion.IsFloor ||
+			deletion.IsRetention && !deletion.TimeRange.ContainsRange(timeRange)
 	})
 }
 

@@ -36,7 +36,7 @@ func (s *services) registerIngesterMethods(server *transport.Server) {
 		}
 		return nil, s.ingester.Publish(ctx)
 	})
-	server.Handle(transport.MethodFlush, func(ctx context.Context, request []byte) ([]byte, error) {
+	server.Handle(transport.MethodFlush, func(ctx context.Context, _ []byte) ([]byte, error) {
 		if err := s.checkLocalFault(); err != nil {
 			return nil, err
 		}
@@ -44,11 +44,7 @@ func (s *services) registerIngesterMethods(server *transport.Server) {
 			return nil, errCatchingUp
 		}
 		response := s.newInSyncResponse()
-		flush := s.ingester.Flush
-		if string(request) == listedFlushRequest {
-			flush = s.ingester.FlushListedPartitions
-		}
-		if err := flush(ctx); err != nil {
+		if err := s.ingester.Flush(ctx); err != nil {
 			return nil, err
 		}
 		return transport.Marshal(response)
@@ -118,8 +114,7 @@ func (s *services) FlushCluster(ctx context.Context) (admin.FlushResult, error) 
 
 // flushReplicas succeeds if a quorum of each partition flushes. A rebuilt ring does not name the partitions that absent nodes hold.
 func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin.FlushResult, error) {
-	request, _ := ctx.Value(flushRequestKey{}).([]byte)
-	responses, failures := broadcast.CallReplicas(ctx, s.client, current, transport.MethodFlush, request)
+	responses, failures := broadcast.CallReplicas(ctx, s.client, current, transport.MethodFlush)
 	result := admin.FlushResult{FlushedNodeCount: len(responses), SkippedNodes: map[model.NodeID]string{}}
 	for id, err := range failures {
 		result.SkippedNodes[id] = err.Error()
@@ -136,5 +131,6 @@ func (s *services) Compact(ctx context.Context, deletionDelay time.Duration) err
 		return ring.ErrNoRing
 	}
 	_, flushError := s.FlushCluster(ctx)
-	return errors.Join(s.compactor.CompactAll(ctx, deletionDelay), s.erasure.SweepAll(ctx, deletionDelay), flushError)
+	return errors.Join(s.tenants.EndCancelPeriods(ctx), s.compactor.CompactAll(ctx, deletionDelay),
+		s.erasure.SweepAll(ctx, deletionDelay), flushError)
 }

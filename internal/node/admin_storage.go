@@ -41,7 +41,6 @@ func (s *services) Rebuild(ctx context.Context, key string) error {
 		}
 	}
 	if tenantID, isManifest := catalog.ParseManifestKey(key); isManifest {
-		s.hideLateCopies(ctx, []string{tenantID})
 		return s.usage.MeasureAroundRebuild(ctx, tenantID, func() error { return s.compactor.Rebuild(ctx, key) })
 	}
 	return s.compactor.Rebuild(ctx, key)

@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/admin"
 	"ringlog/internal/catalog"
-	"ringlog/internal/model"
 	"ringlog/internal/module"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/broadcast"
@@ -51,42 +50,16 @@ func (s *services) PublishCluster(ctx context.Context) error {
 	if _, err := s.FlushCluster(ctx); err != nil {
 		return err
 	}
-	notices, err := s.listNoticesOfQuorums(ctx, s.rings.Current(), nil)
+	notices, err := s.listNoticesOfQuorums(ctx, s.rings.Current())
 	if err != nil {
 		return err
 	}
 	return s.compactor.PublishFlushed(ctx, notices)
 }
 
-// publishAcknowledged is PublishCluster without the level-0 objects that no replica has a notice of. So a check of the stored entries does
-// not take a late copy of expired ones for their first publication.
-func (s *services) publishAcknowledged(ctx context.Context) error {
-	if err := s.rings.Refresh(ctx); err != nil {
-		return err
-	}
-	current := s.rings.Current()
-	if current == nil {
-		return ring.ErrNoRing
-	}
-	flushed, err := s.flushReplicas(ctx, current)
-	if err != nil {
-		return err
-	}
-	notices, err := s.listNoticesOfQuorums(ctx, current, flushed.SkippedNodes)
-	if err != nil {
-		return err
-	}
-	return s.compactor.PublishNoticed(ctx, notices)
-}
-
-// listNoticesOfQuorums is listNotices, but fails unless a quorum of each partition answers. unflushed holds the cause of each node that
-// does not count, because it may hold records instead of their notices.
-func (s *services) listNoticesOfQuorums(ctx context.Context, current *ring.Ring, unflushed map[model.NodeID]string) (catalog.Level0Set, error) {
+// listNoticesOfQuorums is listNotices, but fails unless a quorum of each partition answers.
+func (s *services) listNoticesOfQuorums(ctx context.Context, current *ring.Ring) (catalog.Level0Set, error) {
 	responses, failures := broadcast.CallReplicas(ctx, s.client, current, transport.MethodListNotices)
-	for id, cause := range unflushed {
-		delete(responses, id)
-		failures[id] = errors.New(cause)
-	}
 	if err := broadcast.CheckQuorums(ctx, current, responses, failures, "listed its flushed objects", s.rings.CheckLatestStart); err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		ReadRetention: s.tenants.ReadRetention, ReadConfirmedTime: s.clock.ConfirmTime, GetEarliestTime: s.clock.GetEarliestTime,
 		ListNotices: s.listNotices, ReportNotices: s.collectNoticeReports, GetCachedRetention: s.tenants.GetCachedRetention,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
-		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention, PrepareOrphans: s.prepareOrphans,
+		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention, RecordCutoff: s.tenants.RecordCutoff,
 		ReadIrrevocableDeletions: s.readIrrevocableDeletions, ConfirmDamage: s.confirmDamageUnlessAlone,
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
 		GetTables:     func() *table.Service { return s.tables },
@@ -62,7 +62,8 @@ func refreshDeletions(ctx context.Context, readBucket, readQuorum func(context.C
 func (s *services) readIrrevocableDeletions(ctx context.Context, tenant string) (model.Deletions, error) {
 	err := refreshDeletions(ctx, s.tenants.Refresh, s.propagation.CatchUp)
 	deletions := s.tenants.GetLifecycle(tenant).ListIrrevocableDeletionsWithTimes()
-	deletions = slices.Concat(deletions, s.tenants.GetRetentionPolicy(tenant).ListDeletions(s.clock.Now()), s.tenants.GetExpiryDeletions(tenant))
+	deletions = slices.Concat(deletions, s.tenants.GetRetentionPolicy(tenant).ListDeletions(s.clock.Now()), s.tenants.GetExpiryDeletions(tenant),
+		s.tenants.ListFloors(tenant))
 	if retention := s.tenants.GetCachedRetention(tenant); retention > 0 {
 		expired := model.TimeRange{Min: model.AllTime.Min, Max: s.clock.Now().Add(-retention).UnixNano()}
 		deletions = append(deletions, model.Deletion{Query: model.AllStreamsQuery, TimeRange: expired, IsRetention: true})

@@ -202,10 +202,6 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry, AddUnreservedBytes: s.memory.AddUnreservedBytes,
 		// Store.Start precedes s.catalog.
 		ReadExpiries: catalog.NewStore(catalog.Config{Bucket: s.bucket, CacheBytes: 1 << 10}).ReadExpiries, GetTime: s.clock.Now,
-		// Only requests and Store.Run call it, when s.compactor exists.
-		FenceExpiries: func(ctx context.Context, isSelected func(string) bool) ([]string, error) {
-			return s.compactor.FenceExpiries(ctx, isSelected)
-		},
 	}); err != nil {
 		return err
 	}

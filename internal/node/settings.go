@@ -12,7 +12,6 @@ import (
 	"ringlog/internal/query/labels"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/broadcast"
-	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
 )
@@ -44,15 +43,7 @@ func (n *node) recordSettings(ctx context.Context, s *services) error {
 			if n.runningServices.Load() != s {
 				return tenant.ErrNotStarted
 			}
-			err := s.publishAcknowledged(ctx)
-			if errors.Is(err, compactor.ErrPublicationDamaged) || errors.Is(err, compactor.ErrSectionsDeferred) {
-				return fmt.Errorf("%w: %w", tenant.ErrStorageDamaged, err)
-			}
-			return err
-		},
-		// s.compactor exists once Publish has succeeded, or the node serves a repair.
-		FindHarmlessCutoff: func(ctx context.Context, tenantID string, deletion model.Deletion) (int64, error) {
-			return s.compactor.FindHarmlessCutoff(ctx, tenantID, deletion)
+			return s.PublishCluster(ctx)
 		},
 		MayHaveRemovals: func(ctx context.Context, tenantID string) bool {
 			if n.runningServices.Load() != s {

@@ -228,7 +228,8 @@ func (b *builder) rejectDeletedEntry(timestamp int64, isDefaultTimestamp bool, l
 		// The clock that has set the end of the deletion is ahead of this one, so a retry gets a later timestamp.
 		b.fail(status.Errorf(status.Unavailable, "a delete request of the tenant ends after the arrival of a line without a timestamp; repeat the push"))
 	} else if isDeleted {
-		b.invalidate("a delete request or the retention_stream of the tenant selects the line with timestamp %d", timestamp)
+		b.invalidate("a delete request or the retention_stream of the tenant selects the line with timestamp %d, "+
+			"or it has expired under an earlier retention (see 'ringlog admin tenant get')", timestamp)
 	}
 }
 

@@ -72,18 +72,23 @@ func TestOutdatedRetentionHidesNoEntry(t *testing.T) {
 				t.Errorf("with the settings: %d results and error %v, expected 1 result", count, err)
 			}
 		})
-		t.Run(name+" of an expired entry", func(t *testing.T) {
-			settings := new(outdatedSettings)
-			settings.isReachable.Store(true)
-			expired := map[bool]model.Deletions{true: {{Query: model.AllStreamsQuery, TimeRange: model.AllTime, ArrivalEnd: math.MaxInt64}}}
-			c := newTestCluster(t, 3, settings.configure, func(config *query.Config) {
-				config.GetDeletions = func(string) model.Deletions { return expired[settings.isCurrent.Load()] }
+		for kind, expiry := range map[string]model.Deletion{
+			"deletion": {Query: model.AllStreamsQuery, TimeRange: model.AllTime, ArrivalEnd: math.MaxInt64},
+			"floor":    {Query: model.AllStreamsQuery, TimeRange: model.AllTime, IsRetention: true, IsFloor: true},
+		} {
+			t.Run(name+" of an entry that expired by a "+kind, func(t *testing.T) {
+				settings := new(outdatedSettings)
+				settings.isReachable.Store(true)
+				expired := map[bool]model.Deletions{true: {expiry}}
+				c := newTestCluster(t, 3, settings.configure, func(config *query.Config) {
+					config.GetDeletions = func(string) model.Deletions { return expired[settings.isCurrent.Load()] }
+				})
+				c.pushLineAt(testStart + 1)
+				if count, err := countResults(t.Context(), c.queriers[0]); count != 0 || err != nil {
+					t.Errorf("%d results and error %v, expected none", count, err)
+				}
 			})
-			c.pushLineAt(testStart + 1)
-			if count, err := countResults(t.Context(), c.queriers[0]); count != 0 || err != nil {
-				t.Errorf("%d results and error %v, expected none", count, err)
-			}
-		})
+		}
 	}
 }
 
@@ -143,5 +148,18 @@ func TestTailReportsAnEntryThatExpiresAfterItsScan(t *testing.T) {
 	}
 	if expected := []string{"1?", "1"}; !slices.Equal(slices.Compact(outcomes), expected) {
 		t.Errorf("expected the outcomes %q, actual %q", expected, outcomes)
+	}
+}
+
+func TestDeletionByArrivalSparesALaterEntry(t *testing.T) {
+	c := newTestCluster(t, 3, func(config *query.Config) {
+		config.GetDeletions = func(string) model.Deletions {
+			return model.Deletions{{Query: model.AllStreamsQuery, TimeRange: model.AllTime, ArrivalEnd: -1}}
+		}
+	})
+	c.pushLineAt(testStart + 1)
+	result, err := c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Forward, 10))
+	if len(result.Entries) != 1 || err != nil {
+		t.Errorf("%d entries and error %v, expected 1 entry", len(result.Entries), err)
 	}
 }

@@ -13,6 +13,9 @@ import (
 // maxConcurrentDataChecks bounds the calls of Cluster.HasData for one change.
 const maxConcurrentDataChecks = 128
 
+// confirmedDataCheckTimeout bounds those calls for a confirmed change, for which they only avoid a cancel period.
+const confirmedDataCheckTimeout = 2 * time.Second
+
 // change is a modification of the settings as data, so that another node can commit it. It applies wholly or not at all.
 type change struct {
 	// Overrides are merged into those of their tenants.
@@ -23,8 +26,8 @@ type change struct {
 	Tokens        []storedToken   `json:"tokens,omitempty"`
 	// BaseVersion is explained in change_order.go. New tokens ignore it, since only a client that still waits gets their credentials.
 	BaseVersion uint64 `json:"base_version"`
-	// forwardingDuration is the time that a failed forwarding has taken. It counts toward expiryCheckTimeout.
-	forwardingDuration time.Duration
+	// Expiry, if not nil, is the only member.
+	Expiry *expiryRequest `json:"expiry,omitzero"`
 }
 
 func (c *change) setsRetention() bool {
@@ -34,6 +37,11 @@ func (c *change) setsRetention() bool {
 		}
 	}
 	return false
+}
+
+// commitAlone commits c on this node, without other changes.
+func (r *Registry) commitAlone(ctx context.Context, c *change) error {
+	return r.update(ctx, func(t *transaction) error { return t.applyChange(c, r.getCurrentTime()) })
 }
 
 // mayHideLines reports whether a setting of tenant could hide its lines from Cluster.HasData.
@@ -56,15 +64,21 @@ func (t *transaction) applyChange(c *change, now time.Time) error {
 			return err
 		}
 		if previous.Merge(overrides).StreamRetention != previous.StreamRetention {
-			if err := t.checkDeletionLimit(tenant, now); err != nil {
+			if err := t.checkFloorLimit(tenant, now); err != nil {
 				return err
 			}
 		}
 	}
+	if c.Expiry != nil {
+		t.applyExpiryRequest(*c.Expiry, now)
+	}
 	if len(c.Overrides) > 0 {
 		// The nested transaction copies the pages that it edits, so t stays intact for the comparison and after a refusal.
-		nested := &transaction{registryContent: t.registryContent}
-		if err := checkNotShortened(&t.registryContent, &nested.registryContent, nested.mergeOverrides(c)); err != nil {
+		nested := &transaction{registryContent: t.registryContent, registry: t.registry}
+		if err := nested.admitShortening(&t.registryContent, nested.mergeOverrides(c), c.IsConfirmed); err != nil {
+			return err
+		}
+		if err := nested.admitWithoutCutoffs(&t.registryContent, c); err != nil {
 			return err
 		}
 		t.registryContent = nested.registryContent
@@ -80,7 +94,7 @@ func (t *transaction) applyChange(c *change, now time.Time) error {
 	return nil
 }
 
-// mergeOverrides returns the changed tenants whose retention c may not shorten, in order. It also stores empty overrides, so that
+// mergeOverrides returns the changed tenants that may have entries, in order. It also stores empty overrides, so that
 // their tenant is listed.
 func (t *transaction) mergeOverrides(c *change) (protectedTenants []string) {
 	before := t.registryContent
@@ -91,7 +105,7 @@ func (t *transaction) mergeOverrides(c *change) (protectedTenants []string) {
 			continue
 		}
 		t.editPage(getPageIndex(tenant)).Overrides[tenant] = previous.Merge(overrides)
-		if isExempt := c.IsWithoutData[tenant] && before.isNewTenant(tenant); !c.IsConfirmed && !isExempt {
+		if isExempt := c.IsWithoutData[tenant] && before.isNewTenant(tenant); !isExempt {
 			protectedTenants = append(protectedTenants, tenant)
 		}
 	}
@@ -99,18 +113,27 @@ func (t *transaction) mergeOverrides(c *change) (protectedTenants []string) {
 	return protectedTenants
 }
 
-// findTenantsWithoutData sets c.IsWithoutData for the new tenants of content whose retention c shortens.
-func (c *change) findTenantsWithoutData(ctx context.Context, content *registryContent, hasData func(context.Context, string) (bool, error)) error {
+// findTenantsWithoutData sets c.IsWithoutData for the new tenants of content whose retention c shortens or, before
+// CutoffFeature, changes.
+func (c *change) findTenantsWithoutData(ctx context.Context, r *Registry, hasData func(context.Context, string) (bool, error)) error {
+	content, lacksCutoffs := r.content.Load(), r.lacksCutoffs(r.content.Load())
 	tenants := slices.DeleteFunc(slices.Collect(maps.Keys(c.Overrides)), func(tenant string) bool {
 		next := c.Overrides[tenant]
 		isShortened := next.StreamRetention != (StreamRetention{}) || next.Retention != 0 && next.Retention < content.getRetention(tenant)
-		return c.IsConfirmed || !isShortened || !content.isNewTenant(tenant)
+		return !content.isNewTenant(tenant) || !isShortened && (!lacksCutoffs || next.Retention == 0)
 	})
+	if c.IsConfirmed {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, confirmedDataCheckTimeout)
+		defer cancel()
+	}
 	results := make([]bool, len(tenants))
 	if err := (parallel.Runner{}).RunUntilError(ctx, len(tenants), maxConcurrentDataChecks, func(ctx context.Context, index int) (err error) {
 		results[index], err = hasData(ctx, tenants[index])
 		return err
-	}); err != nil {
+	}); err != nil && c.IsConfirmed {
+		return nil // The tenants get a cancel period.
+	} else if err != nil {
 		return status.Errorf(status.Unavailable, "cannot check whether the shorter retention deletes lines; nothing was changed: %w", err)
 	}
 	c.IsWithoutData = map[string]bool{}

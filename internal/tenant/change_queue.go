@@ -3,8 +3,6 @@ package tenant
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 
 	"ringlog/internal/wait"
@@ -41,7 +39,7 @@ func newChangeQueue(registry *Registry) *changeQueue {
 	return q
 }
 
-// commitChange is Registry.update for c, followed by the fence of its tenants.
+// commitChange is Registry.update for c.
 func (q *changeQueue) commitChange(ctx context.Context, c *change) error {
 	queued := &queuedChange{change: c, ctx: ctx, result: make(chan error, 1)}
 	q.mutex.Lock()
@@ -94,13 +92,9 @@ func (q *changeQueue) commitGroup() error {
 	if q.takeWaitingChanges(&group); len(group.members) == 0 {
 		return nil
 	}
-	// The changes that arrive while the update reads the bucket join too. Later ones would restart a lengthening.
+	// The changes that arrive while the update reads the bucket join too.
 	completeGroup := sync.OnceFunc(func() { q.takeWaitingChanges(&group) })
-	forwardingDuration := baseForwardingTimeout
-	for _, member := range group.members {
-		forwardingDuration = min(forwardingDuration, member.forwardingDuration)
-	}
-	err := q.registry.update(context.WithValue(group.ctx, forwardingDurationKey{}, forwardingDuration), func(t *transaction) error {
+	err := q.registry.update(group.ctx, func(t *transaction) error {
 		completeGroup()
 		for _, member := range group.members {
 			if member.refusal = context.Cause(member.ctx); member.refusal == nil {
@@ -113,26 +107,8 @@ func (q *changeQueue) commitGroup() error {
 	if len(group.members) > 1 {
 		q.cleanups.RequestRun()
 	}
-	q.finishGroup(&group, err)
+	for _, member := range group.members {
+		member.result <- cmp.Or(err, member.refusal)
+	}
 	return nil
-}
-
-func (q *changeQueue) finishGroup(group *changeGroup, updateErr error) {
-	var tenants []string
-	for _, member := range group.members {
-		if cmp.Or(updateErr, member.refusal) == nil {
-			tenants = slices.AppendSeq(tenants, maps.Keys(member.Overrides))
-		}
-	}
-	fenceErr := q.registry.finishFence(group.ctx, tenants...)
-	for _, member := range group.members {
-		if err := cmp.Or(updateErr, member.refusal); err != nil || fenceErr == nil || len(group.members) == 1 {
-			member.result <- cmp.Or(err, fenceErr)
-		} else {
-			// One tenant's damaged manifest must not fail the changes of the others.
-			go func() {
-				member.result <- q.registry.finishFence(member.ctx, slices.Collect(maps.Keys(member.Overrides))...)
-			}()
-		}
-	}
 }

@@ -38,13 +38,15 @@ type CommitterConfig struct {
 // Committer creates tenants and tokens at a high rate. It is safe for concurrent use.
 type Committer struct {
 	config CommitterConfig
-	// A change of a retention may take several commits and read manifests, so other changes do not wait in its queue.
+	// A change of a retention may wait for importExpiries, so other changes do not wait in its queue.
 	retentionChanges, otherChanges *changeQueue
 }
 
-// NewCommitter returns a Committer.
+// NewCommitter returns a Committer, which also commits the cutoffs of config.Registry. It must precede all expiries.
 func NewCommitter(config CommitterConfig) *Committer {
-	return &Committer{config, newChangeQueue(config.Registry), newChangeQueue(config.Registry)}
+	c := &Committer{config, newChangeQueue(config.Registry), newChangeQueue(config.Registry)}
+	config.Registry.submitChange = c.submitChange
+	return c
 }
 
 // CreateTokens is Registry.CreateTokens.
@@ -68,7 +70,9 @@ func (c *Committer) CheckOverrides(ctx context.Context, sections Sections, isCon
 	if err != nil {
 		return err
 	}
-	return (&transaction{registryContent: *c.config.Registry.content.Load()}).applyChange(prepared, c.config.Registry.getCurrentTime())
+	registry := c.config.Registry
+	t := &transaction{registryContent: *registry.content.Load(), registry: registry}
+	return t.applyChange(prepared, registry.getCurrentTime())
 }
 
 func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConfirmed bool) (*change, error) {
@@ -76,7 +80,7 @@ func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConf
 	for id, section := range sections {
 		prepared.Overrides[string(id)] = section
 	}
-	return prepared, prepared.findTenantsWithoutData(ctx, c.config.Registry.content.Load(), c.config.HasData)
+	return prepared, prepared.findTenantsWithoutData(ctx, c.config.Registry, c.config.HasData)
 }
 
 func (c *Committer) forwardChange(ctx context.Context, forwarded *change) (response []byte, _ error) {
@@ -91,14 +95,12 @@ func (c *Committer) forwardChange(ctx context.Context, forwarded *change) (respo
 }
 
 func (c *Committer) submitChange(ctx context.Context, submitted *change) error {
-	startTime := time.Now()
 	switch response, err := c.forwardChange(ctx, submitted); {
 	case err == nil && len(response) > 0:
 		return status.Errorf(status.Unavailable, "%s", response)
 	case err == nil || status.GetCode(err) == status.Conflict || status.GetCode(err) == status.PreconditionFailed:
 		return err
 	}
-	submitted.forwardingDuration = min(time.Since(startTime), baseForwardingTimeout)
 	if err := c.commitChange(ctx, submitted); err != nil {
 		return err
 	}

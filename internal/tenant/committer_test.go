@@ -134,30 +134,6 @@ func TestOnlyANewTenantWithoutDataGetsAShortRetentionUnconfirmed(t *testing.T) {
 	checkEqual(t, Overrides{}, store.GetOverrides("new-unknown"))
 }
 
-func TestLengtheningOfSeveralTenantsFencesNoOthers(t *testing.T) {
-	committer, store := newTestCommitter(t, buckettest.NewMemory())
-	var isFenced func(string) bool
-	var fenceErr error
-	store.fenceExpiries = func(_ context.Context, isSelected func(string) bool) ([]string, error) {
-		isFenced = isSelected
-		return nil, fenceErr
-	}
-	for _, tenantCount := range []int{2, maxFenceListBytes / 4} {
-		sections := Sections{}
-		for index := range tenantCount {
-			sections[ID(fmt.Sprint("acme", index))] = Overrides{Retention: 40*day + Duration(tenantCount)*Duration(time.Second)}
-		}
-		fenceErr = errors.New("injected fault")
-		requireError(t, committer.MergeOverrides(t.Context(), sections, false), status.Unavailable, "injected fault")
-		pending := store.getPendingFence()
-		checkEqual(t, []bool{true, true, tenantCount > 2}, []bool{pending.coversTenant("acme0"), pending.coversTenant("acme1"), pending.coversTenant("acme")})
-		fenceErr, isFenced = nil, nil
-		requireNoError(t, committer.MergeOverrides(t.Context(), sections, false))
-		checkEqual(t, []bool{true, true, false}, []bool{isFenced("acme0"), isFenced("acme1"), isFenced("acme")})
-		checkEqual(t, tenantCount > 2, store.getPendingFence().Version > 0)
-	}
-}
-
 func TestCanceledChangeFailsNoOtherOfItsGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		committer, store := newTestCommitter(t, newSlowBucket())
@@ -171,21 +147,5 @@ func TestCanceledChangeFailsNoOtherOfItsGroup(t *testing.T) {
 			cancel()
 			time.Sleep(time.Minute)
 		}
-	})
-}
-
-func TestFailedForwardingCountsTowardTheTimeoutOfTheExpiryCheck(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newExpiryStore(t)
-		s.StoredEntries.Publish = func(context.Context) error { return errors.New("injected fault") }
-		s.recordExpiry(newExpiryDeletion(100, 1000))
-		config := newTestCommitterConfig(s.Registry)
-		config.Forward = func(ctx context.Context, _ []byte) ([]byte, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		}
-		startTime := time.Now()
-		requireNoError(t, NewCommitter(config).MergeOverrides(t.Context(), Sections{"acme": {Retention: day}}, false))
-		checkEqual(t, expiryCheckTimeout, time.Since(startTime).Round(time.Second))
 	})
 }

@@ -90,11 +90,12 @@ func (r DeleteRequest) isFinal(now time.Time) bool {
 }
 
 // GetRejectingDeletions returns, as last read, the deletions whose entries a push at now must reject, because they may be removed
-// at any time: the delete requests past their cancel period, and the stream retentions.
+// at any time: the delete requests past their cancel period, and the stream retentions. It adds the floors.
 func (r *Registry) GetRejectingDeletions(tenant string, now time.Time) model.Deletions {
 	content := r.content.Load()
 	deletions := content.getLifecycle(tenant).listDeletions(func(request DeleteRequest) bool { return request.isFinal(now) })
-	return append(deletions, content.getRetentionPolicy(tenant).ListDeletions(now)...)
+	deletions = append(deletions, content.getRetentionPolicy(tenant).ListDeletions(now)...)
+	return append(deletions, content.listFloors(tenant, func() time.Time { return now })...)
 }
 
 // findRequest returns the index of the request id, or -1.
@@ -109,7 +110,8 @@ func (r *Registry) GetDeletions(tenant string, getTime func() time.Time) model.D
 	if policy := content.getRetentionPolicy(tenant); policy.streams != (StreamRetention{}) {
 		deletions = append(deletions, policy.ListDeletions(getTime())...)
 	}
-	return append(deletions, content.getExpiredEntries(tenant).Deletions...)
+	deletions = append(deletions, content.listFloors(tenant, getTime)...)
+	return append(deletions, content.getExpiryState(tenant).Deletions...)
 }
 
 // isOpenEnded reports whether the range of r ends at the time of the request or of a repetition, as without the parameter end.
@@ -137,6 +139,13 @@ func (r DeleteRequest) listCanceledSettings() []string {
 	return []string{formatName(r.End)}
 }
 
+// getConfiguredCancelPeriod returns the cancel period of tenant by content and this node's file.
+func (r *Registry) getConfiguredCancelPeriod(content *registryContent, tenant string) time.Duration {
+	file := r.getFile()
+	values := file.Limits.Merge(file.Tenants[ID(tenant)]).Merge(content.getOverrides(tenant))
+	return cmp.Or(time.Duration(values.DeleteCancelPeriod), defaultCancelPeriod)
+}
+
 type requestDelayKey struct{}
 
 // WithRequestDelay returns a context for which AddDeleteRequest sets DeleteRequest.Created to delay before its parameter now.
@@ -151,7 +160,7 @@ func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion mo
 	if !utf8.ValidString(deletion.Query) { // JSON would change what it selects.
 		return "", status.Errorf(status.InvalidArgument, "the query is not valid UTF-8")
 	}
-	request := newDeleteRequest(deletion, now, cmp.Or(time.Duration(s.GetEffectiveValues(tenant).DeleteCancelPeriod), defaultCancelPeriod))
+	request := newDeleteRequest(deletion, now, s.getConfiguredCancelPeriod(s.content.Load(), tenant))
 	delay, _ := ctx.Value(requestDelayKey{}).(time.Duration)
 	request.Created = request.Created.Add(-delay)
 	err = s.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {

@@ -14,7 +14,7 @@
 //
 // A node reads the root every 2 to 4 seconds with If-None-Match. It then reads the marker, since an unchanged root may
 // have been set back, and the pages that it lacks. If one is missing and the root has changed, it starts again. It
-// answers lookups from its copy, but reads the root before each expiry. It also copies newer versions from its peers.
+// answers lookups from its copy, but reads the root before each expiry (cutoff.go). It also copies newer versions from its peers.
 //
 // A well-formed credential with an unknown ID starts a poll at once and waits for it, so a new token works immediately.
 // Polls are at least 250 ms apart. If the poll fails or takes over 2 seconds, the answer is 503 instead of 401.

@@ -143,36 +143,32 @@ func (s *Store) GetShortestRetention(tenant string) time.Duration {
 	return shortest
 }
 
-// ReadRemovableDeletions reads the irrevocable deletions of tenant from the bucket and, unless now is zero, its stream retentions
-// at that confirmed time. checkUnchanged is the catalog.Change.CheckPrecondition of their removal. Two changes can shorten what they
-// select. A longer retention fences the manifest afterwards. The end of StateDeleted precedes the commit of each entry that it spares.
+// ReadRemovableDeletions reads the irrevocable deletions of tenant from the bucket and, unless now is zero, its stream
+// retentions at that confirmed time. checkUnchanged is the catalog.Change.CheckPrecondition of their removal. It
+// records the cutoffs, and fails after the end of StateDeleted, which precedes the commit of each entry that it spares.
 func (s *Store) ReadRemovableDeletions(ctx context.Context, tenant string, now time.Time,
 ) (deletions model.Deletions, checkUnchanged func(context.Context) error, _ error) {
-	type precondition struct {
-		// deletionID is the ID of the request of StateDeleted.
-		deletionID string
-		policy     RetentionPolicy
-	}
-	read := func(ctx context.Context) (lifecycle Lifecycle, current precondition, _ error) {
-		_, err := s.ReadRetention(ctx, tenant)
-		content := s.content.Load()
-		if lifecycle = content.getLifecycle(tenant); lifecycle.State == StateDeleted {
-			current.deletionID = lifecycle.DeleteRequests[0].ID
-		}
-		if !now.IsZero() {
-			current.policy = content.getRetentionPolicy(tenant)
-		}
-		return lifecycle, current, err
-	}
-	lifecycle, initial, err := read(ctx)
+	retention, err := s.ReadRetention(ctx, tenant)
 	if err != nil {
 		return nil, nil, err
 	}
-	deletions = append(lifecycle.ListIrrevocableDeletions(), initial.policy.ListDeletions(now)...)
-	return append(deletions, s.content.Load().getExpiredEntries(tenant).Deletions...), func(ctx context.Context) error {
-		_, current, err := read(ctx)
-		if err == nil && current != initial {
-			return errors.New("refusing to drop entries: the tenant was resumed, or its retention has changed")
+	content := s.content.Load()
+	lifecycle, policy := content.getLifecycle(tenant), content.getRetentionPolicy(tenant)
+	var expired model.Deletions
+	if !now.IsZero() && retention <= policy.getLongestPeriod() && !content.isCancelable(tenant, s.getCurrentTime()) {
+		expired = policy.ListDeletions(now)
+	}
+	deletions = slices.Concat(lifecycle.ListIrrevocableDeletions(), expired, content.getExpiryState(tenant).Deletions)
+	return deletions, func(ctx context.Context) (err error) {
+		if len(expired) > 0 {
+			err = s.recordCutoffs(ctx, tenant, now, func(current RetentionPolicy) bool { return current == policy })
+		} else {
+			err = s.Refresh(ctx)
+		}
+		current := s.GetLifecycle(tenant)
+		isResumed := current.State != StateDeleted || current.GetTenantDeletionID() != lifecycle.GetTenantDeletionID()
+		if err == nil && lifecycle.State == StateDeleted && isResumed {
+			return errors.New("refusing to drop entries: the tenant was resumed")
 		}
 		return err
 	}, nil

@@ -5,35 +5,38 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"time"
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
 	"ringlog/internal/wait"
 )
 
-// The identity of an import depends on the deletions of expiredEntries, which a manifest's later expiries no longer show. So the
+// The manifests do not show the deletions of expiryState, on which identities depend, nor a reset of the cutoffs. So the
 // settings' owner copies them to one further object, from which a repair restores those of a lost page.
 
 const expiryCopyKey = "cluster/expired-lines"
 
 var expiryCopyCodec = document.NewJSONCodec[expiryCopy](envelope.Format{Magic: "RSE", Version: 1})
 
-// expiryCopy holds the result of selectExpiredEntries at SettingsVersion.
+// expiryCopy holds the result of selectExpiryStates at SettingsVersion.
 type expiryCopy struct {
-	SettingsVersion uint64                    `json:"settings_version"`
-	Expired         map[string]expiredEntries `json:"expired"`
+	SettingsVersion uint64                 `json:"settings_version"`
+	Expired         map[string]expiryState `json:"expired"`
 }
 
-// selectExpiredEntries returns the expiredEntries that have a deletion, by tenant, or nil if there is none.
-func (c *registryContent) selectExpiredEntries() (byTenant map[string]expiredEntries) {
+// selectExpiryStates returns the expiryState that have a deletion, a floor or a MinVersion, by tenant, or nil if there is none.
+func (c *registryContent) selectExpiryStates() (byTenant map[string]expiryState) {
 	for index := range c.pages {
 		for tenant, expired := range c.pages[index].Expired {
-			if len(expired.Deletions)+len(expired.Unchecked) == 0 {
+			if len(expired.Deletions)+len(expired.Unchecked)+len(expired.Floors) == 0 && expired.MinVersion == 0 {
 				continue
 			}
 			if byTenant == nil {
-				byTenant = map[string]expiredEntries{}
+				byTenant = map[string]expiryState{}
 			}
+			// A repair needs neither field, and each change of one would rewrite the copy.
+			expired.IsExpiring, expired.CancelableUntil = false, time.Time{}
 			byTenant[tenant] = expired
 		}
 	}
@@ -54,10 +57,10 @@ func (r *Registry) getExpiryCopyDocument() document.Document[expiryCopy] {
 }
 
 // saveExpiryCopy makes the copy equal to the settings, and returns its Expired.
-func (r *Registry) saveExpiryCopy(ctx context.Context) (saved map[string]expiredEntries, _ error) {
+func (r *Registry) saveExpiryCopy(ctx context.Context) (saved map[string]expiryState, _ error) {
 	object := r.getExpiryCopyDocument()
 	stored, err := object.Read(ctx, document.Snapshot[expiryCopy]{})
-	if err != nil || !stored.Exists() && r.content.Load().selectExpiredEntries() == nil {
+	if err != nil || !stored.Exists() && r.content.Load().selectExpiryStates() == nil {
 		return nil, err
 	}
 	_, err = object.Update(ctx, stored, func(current document.Snapshot[expiryCopy], _ bool) (*expiryCopy, error) {
@@ -66,7 +69,7 @@ func (r *Registry) saveExpiryCopy(ctx context.Context) (saved map[string]expired
 			return nil, err
 		}
 		content := r.content.Load()
-		if saved = content.selectExpiredEntries(); reflect.DeepEqual(saved, current.Value.Expired) {
+		if saved = content.selectExpiryStates(); reflect.DeepEqual(saved, current.Value.Expired) {
 			return nil, nil
 		}
 		return &expiryCopy{SettingsVersion: content.root.Version, Expired: saved}, nil
@@ -78,14 +81,14 @@ func (r *Registry) saveExpiryCopy(ctx context.Context) (saved map[string]expired
 // first, since a salvaged bucket may have the copy of later settings.
 func (s *Store) runExpiryCopier(ctx context.Context, cluster Cluster) {
 	var comparedContent *registryContent
-	var saved map[string]expiredEntries
+	var saved map[string]expiryState
 	hasSaved := false
 	for wait.Sleep(ctx, recordInterval) {
 		content := s.content.Load()
 		if content == comparedContent || !cluster.IsSettingsOwner() {
 			continue
 		}
-		if hasSaved && reflect.DeepEqual(saved, content.selectExpiredEntries()) {
+		if hasSaved && reflect.DeepEqual(saved, content.selectExpiryStates()) {
 			comparedContent = content
 		} else if next, err := s.saveExpiryCopy(ctx); err == nil {
 			saved, hasSaved = next, true

@@ -18,6 +18,8 @@ const (
 	teamTokenFormat = 5
 	// queryErasureFormat does the same in an object with a member of QueryErasureFeature.
 	queryErasureFormat = teamTokenFormat
+	// cutoffFormat does the same in a root with a member of CutoffFeature.
+	cutoffFormat = teamTokenFormat
 	// firstChecksumFormat and all later formats, unknown ones included, end each object with the same checksum member.
 	firstChecksumFormat = 3
 
@@ -53,12 +55,16 @@ type root struct {
 	RetentionsVersion uint64 `json:"retentions_version,omitzero"`
 	// ErasedVersion is the result of GetErasedVersion.
 	ErasedVersion uint64 `json:"erased_version,omitzero"`
-	// ExpiryHold is explained in expired.go. MinExpiryVersion is expiredEntries.MinVersion for all tenants.
-	ExpiryHold       pendingFence `json:"expiry_hold,omitzero"`
-	MinExpiryVersion uint64       `json:"min_expiry_version,omitzero"`
+	// ExpiryTime, in Unix nanoseconds, never decreases. It is explained in cutoff.go, and CutoffStage in cutoff_import.go.
+	ExpiryTime  int64       `json:"expiry_time,string,omitzero"`
+	CutoffStage cutoffStage `json:"cutoff_stage,omitzero"`
+	// MinExpiryVersion is expiryState.MinVersion for all tenants.
+	MinExpiryVersion uint64 `json:"min_expiry_version,omitzero"`
+	// Only the previous release sets ExpiryHold and PendingFence. See cutoff_mixed_cluster.go.
+	ExpiryHold   tenantList `json:"expiry_hold,omitzero"`
+	PendingFence tenantList `json:"pending_fence,omitzero"`
 	// UpgradeRingVersion is the version of the ring when suspendedByUpgrade began.
-	UpgradeRingVersion uint64       `json:"upgrade_ring_version,omitzero"`
-	PendingFence       pendingFence `json:"pending_fence,omitzero"`
+	UpgradeRingVersion uint64 `json:"upgrade_ring_version,omitzero"`
 	// Backups is explained in query_erasure.go.
 	Backups [maxBackupRecords]backupRecord `json:"backups,omitzero"`
 	Pages   [pageCount]pageReference       `json:"pages"`
@@ -76,11 +82,11 @@ type pageReference struct {
 // page is immutable. It holds the overrides, lifecycles, expiries and tokens whose ID hashes to its index, or the recorded retentions.
 type page struct {
 	header
-	Overrides  map[string]Overrides      `json:"overrides,omitempty"`
-	Tokens     map[string]storedToken    `json:"tokens,omitempty"`
-	Lifecycles map[string]Lifecycle      `json:"lifecycles,omitempty"`
-	Expired    map[string]expiredEntries `json:"expired,omitempty"`
-	Retentions retentionTable            `json:"retentions,omitempty"`
+	Overrides  map[string]Overrides   `json:"overrides,omitempty"`
+	Tokens     map[string]storedToken `json:"tokens,omitempty"`
+	Lifecycles map[string]Lifecycle   `json:"lifecycles,omitempty"`
+	Expired    map[string]expiryState `json:"expired,omitempty"`
+	Retentions retentionTable         `json:"retentions,omitempty"`
 	// ProposedRetentions holds the tenants that a file names, but Retentions does not yet.
 	ProposedRetentions map[string]proposal `json:"proposed_retentions,omitempty"`
 	Changes            changeHistory       `json:"changes,omitzero"`

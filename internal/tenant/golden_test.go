@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/goldentest"
+	"ringlog/internal/model"
 )
 
 // loadGoldenBucket returns a bucket with the files under testdata/directory.
@@ -90,4 +91,22 @@ func TestStartMigratesEarlierFormats(t *testing.T) {
 		}
 		checkEqual(t, listValues(expected.content.Load()), listValues(migrated.content.Load()))
 	}
+}
+
+func TestCutoffsKeepTheirFormat(t *testing.T) {
+	floor := newExpiryDeletion(100, 0)
+	floor.ExemptSelectors = []string{`{app="a"}`}
+	expected := page{header: header{Format: formatVersion, Version: 2}, Expired: map[string]expiryState{"acme": {
+		IsExpiring: true, Floors: model.Deletions{floor}, CancelableUntil: time.Unix(1_800_000_000, 0).UTC(), MinVersion: 1,
+	}}}
+	data, err := encodeObject(expected)
+	requireNoError(t, err)
+	goldentest.RequireBytes(t, "v5-cutoff-page.json", data)
+	var decoded page
+	requireNoError(t, decodeObject("page", data, &decoded))
+	checkEqual(t, expected.Expired, decoded.Expired)
+
+	data, err = encodeObject(root{header: header{Format: cutoffFormat, Version: 2}, ExpiryTime: 200, CutoffStage: stageComplete})
+	requireNoError(t, err)
+	goldentest.RequireBytes(t, "v5-cutoff-root.json", data)
 }

@@ -15,7 +15,7 @@ func (c *registryContent) listPreviousOwnerDeletions(tenant string) model.Deleti
 	if c.getLifecycle(tenant).GetTenantDeletionID() == "" {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(c.getExpiredEntries(tenant).Deletions), func(deletion model.Deletion) bool {
+	return slices.DeleteFunc(slices.Clone(c.getExpiryState(tenant).Deletions), func(deletion model.Deletion) bool {
 		return deletion.TimeRange.Max <= time.UnixMicro(deletion.ArrivalEnd).UnixNano()
 	})
 }

@@ -131,19 +131,6 @@ func (r *Registry) ResumeTenant(ctx context.Context, tenant string, now time.Tim
 	})
 }
 
-// hideEarlierArrivals adds the deletion of an expiry that selects every entry that was pushed until now, whatever its timestamp.
-// It contains all earlier ones. Distributors exempt later pushes from it, as expired.go explains.
-func (t *transaction) hideEarlierArrivals(tenant string, now time.Time) {
-	expired := t.getExpiredEntries(tenant)
-	expired.Deletions = model.Deletions{{
-		Query:      model.AllStreamsQuery,
-		TimeRange:  model.TimeRange{Min: model.AllTime.Min, Max: now.Add(futureTimestampBound).UnixNano()},
-		ArrivalEnd: max(now.Add(model.ExpiryArrivalMargin).UnixMicro(), expired.Deletions.GetLastArrivalEnd()+1, expired.Unchecked.GetLastArrivalEnd()+1),
-	}}
-	expired.Unchecked = nil
-	t.editPage(getPageIndex(tenant)).Expired[tenant] = expired
-}
-
 // DeleteTenant hides all entries of tenant irrevocably, refuses its requests, revokes its tokens and removes its overrides, in
 // one commit. Repeating it changes nothing.
 func (r *Registry) DeleteTenant(ctx context.Context, tenant string, now time.Time, isConfirmed bool) error {
@@ -181,6 +168,8 @@ func (t *transaction) removeTenantSettings(tenant string, now time.Time) {
 		}
 	}
 	if t.getOverrides(tenant) != (Overrides{}) {
+		// The removal may lengthen the retention, but the deletion of the tenant hides its entries anyway.
+		t.resetCutoffs(tenant)
 		delete(t.editPage(getPageIndex(tenant)).Overrides, tenant)
 	}
 }

@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -171,19 +170,14 @@ func TestRestoredSettingsDeleteATenantWhoseIDWasReused(t *testing.T) {
 
 const testRules = `[{selector: '{env="dev"}', period: 2d}, {selector: '{team="audit"}', priority: 1, period: 90d}, {selector: '{env=~"d.*"}', period: 1d}]`
 
-func TestStreamRetentionNeedsAConfirmationAndFencesExpiries(t *testing.T) {
-	store, fenceCount := newTestStore(t, buckettest.NewMemory(), ""), 0
-	store.fenceExpiries = func(context.Context, func(string) bool) ([]string, error) {
-		fenceCount++
-		return nil, nil
-	}
+func TestStreamRetentionNeedsAConfirmation(t *testing.T) {
+	store := newTestStore(t, buckettest.NewMemory(), "")
 	rules, err := ParseAssignments([]string{"retention_stream=" + testRules})
 	requireNoError(t, err)
-	for index, next := range []Overrides{rules, {}, rules} {
+	for _, next := range []Overrides{rules, {}, rules} {
 		replace := func(Overrides) (Overrides, error) { return next, nil }
 		requireError(t, store.UpdateOverrides(t.Context(), "acme", false, replace), status.Conflict, "retention_stream")
 		requireNoError(t, store.UpdateOverrides(t.Context(), "acme", true, replace))
-		checkEqual(t, index+1, fenceCount)
 	}
 	retention, err := store.ReadRetention(t.Context(), "acme")
 	requireNoError(t, err)

@@ -33,7 +33,7 @@ type Cluster interface {
 }
 
 // Start records mode, if the cluster has none yet, and the retentions of the file. A node calls it before it serves.
-// If a longer retention needs checkExpiries, which a starting node cannot run, Run records it. The hold stops expiries meanwhile.
+// If a longer retention needs CutoffFeature, which the node does not know to be active yet, Run records it.
 func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 	file := s.file.Load()
 	err := s.update(ctx, func(t *transaction) error {
@@ -44,7 +44,7 @@ func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 		}
 		return err
 	})
-	if errors.Is(err, ErrNotStarted) {
+	if errors.Is(err, errCutoffsInactive) {
 		err = s.update(ctx, func(t *transaction) error {
 			t.root.Value.AuthMode = cmp.Or(t.root.Value.AuthMode, mode)
 			return nil
@@ -59,9 +59,9 @@ func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 	return err
 }
 
-// CheckRetentionsRecorded fails until Start or Run has recorded the retentions of a file.
+// CheckRetentionsRecorded fails until Start or Run has recorded the retentions of a file, or has deferred that.
 func (s *Store) CheckRetentionsRecorded() error {
-	if s.recordedFile.Load() == nil {
+	if s.recordedFile.Load() == nil && !s.isFileDeferred() {
 		return errors.New("a longer retention of the configuration file is not recorded yet")
 	}
 	return nil
@@ -71,10 +71,15 @@ func (s *Store) CheckRetentionsRecorded() error {
 // outdated file does not undo ApplyRetentions while it runs.
 func (s *Store) recordFile(ctx context.Context) error {
 	file := s.file.Load()
-	if s.recordedFile.Load() == file {
+	if s.recordedFile.Load() == file || s.isFileDeferred() {
 		return nil
 	}
-	if err := s.update(ctx, func(t *transaction) error { return s.lengthenRetentions(ctx, t, file) }); err != nil {
+	err := s.update(ctx, func(t *transaction) error { return s.lengthenRetentions(ctx, t, file) })
+	if errors.Is(err, errCutoffsInactive) {
+		s.deferredFile.Store(file)
+		s.logger.Warn("a longer retention of the configuration file does not apply yet", "error", err)
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("record the retentions of the configuration file: %w", err)
 	}
 	s.recordedFile.Store(file)
@@ -175,8 +180,12 @@ func (s *Store) compareWithFile(previous comparison) comparison {
 
 func (s *Store) runOwnerJobs(ctx context.Context, cluster Cluster, unrecorded retentionTable) error {
 	isUpgrading := s.content.Load().root.Value.Suspension == suspendedByUpgrade
-	if !isUpgrading && len(unrecorded) == 0 || !cluster.IsSettingsOwner() {
+	needsImport := errors.Is(s.checkLengthening(s.content.Load()), errImportRequired)
+	if !isUpgrading && !needsImport && len(unrecorded) == 0 || !cluster.IsSettingsOwner() {
 		return nil
+	}
+	if needsImport {
+		return s.importExpiries(ctx)
 	}
 	if !isUpgrading {
 		return s.recordNewTenants(ctx, cluster, unrecorded)

@@ -48,17 +48,18 @@ type Registry struct {
 	lastMarker atomic.Pointer[document.MarkerSnapshot[header]]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
-	// lengtheningLock keeps them from reading the same manifests. It precedes updateLock.
-	lengtheningLock *semaphore.Weighted
-	getTime         func() time.Time
-	// readExpiries and fenceExpiries may be nil.
-	readExpiries  ExpiryReader
-	fenceExpiries ExpiryFencer
-	// StoredEntries may be set on a Store before its Start. Without it, no expiry becomes a deletion.
+	// importLock keeps them from reading the same manifests. It precedes updateLock.
+	importLock *semaphore.Weighted
+	// getTime and readExpiries may be nil.
+	getTime      func() time.Time
+	readExpiries ExpiryReader
+	// getFile returns the node's configuration file.
+	getFile func() *File
+	// submitChange commits an expiryRequest. NewCommitter replaces it, so that the requests of all nodes share commits.
+	submitChange func(context.Context, *change) error
+	// StoredEntries may be set on a Store before its Start.
 	StoredEntries StoredEntries
 	logger        *slog.Logger
-	// lengthenedVersion is the version of the last pendingFence that this Registry has tried to commit.
-	lengthenedVersion atomic.Uint64
 }
 
 // registryContent is an immutable copy of one version of the settings.
@@ -74,12 +75,17 @@ func NewRegistry(store bucket.Bucket) *Registry {
 		bucket:          store,
 		root:            newRootDocument(store),
 		updateLock:      semaphore.NewWeighted(1),
-		lengtheningLock: semaphore.NewWeighted(1),
+		importLock:      semaphore.NewWeighted(1),
+		getFile:         func() *File { return &File{} },
 		logger:          slog.Default(),
 	}
+	r.submitChange = r.commitAlone
 	r.content.Store(&registryContent{})
 	return r
 }
+
+// GetVersion returns the version of the settings that lookups see.
+func (r *Registry) GetVersion() uint64 { return r.content.Load().root.Version }
 
 // Refresh reads the changes in the bucket. When it returns nil, lookups see every change committed before the call.
 func (r *Registry) Refresh(ctx context.Context) error {

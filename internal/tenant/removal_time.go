@@ -2,11 +2,13 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
+	"ringlog/internal/wait"
 )
 
 const (
@@ -15,6 +17,33 @@ const (
 	// maxConcurrentRemovalRecords bounds the calls of StoredEntries.RecordRemovals.
 	maxConcurrentRemovalRecords = 32
 )
+
+// A failed call of StoredEntries.Publish is repeated after a delay within these bounds.
+const minPublicationDelay, maxPublicationDelay = 100 * time.Millisecond, 2 * time.Second
+
+// ErrNotStarted is the result of the functions of StoredEntries before the node serves.
+var ErrNotStarted = errors.New("the node has not started")
+
+// StoredEntries keeps the usage exact across a deletion. Each function may be nil.
+type StoredEntries struct {
+	// Publish returns once the manifests have every entry that was acknowledged before the call.
+	Publish func(ctx context.Context) error
+	// MayHaveRemovals reports whether tenant has a readable manifest with a catalog.RemovalRecord.PurgedRange.
+	MayHaveRemovals func(ctx context.Context, tenant string) bool
+	// RecordRemovals calls catalog.Store.RecordRemovals.
+	RecordRemovals func(ctx context.Context, tenant string, readPurgeTime func(context.Context) (int64, error)) error
+}
+
+// retryPublication calls Publish until it succeeds or ctx ends. It fails while the replicas catch up after a restart.
+func (r *Registry) retryPublication(ctx context.Context) error {
+	backoff := wait.Backoff{Min: minPublicationDelay, Max: maxPublicationDelay}
+	for {
+		err := r.StoredEntries.Publish(ctx)
+		if err == nil || errors.Is(err, ErrNotStarted) || !wait.Sleep(ctx, backoff.Next()) {
+			return err
+		}
+	}
+}
 
 // recordRemovals lets the manifests of tenants tell that they have no purge of a request that is still cancelable, or created from now on.
 // It precedes the commit that makes such a request irrevocable. A failure prevents no deletion.

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
-	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
 
@@ -38,15 +36,12 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	if err != nil {
 		return err
 	}
-	t := &transaction{registryContent: *r.content.Load()}
+	t := &transaction{registryContent: *r.content.Load(), registry: r}
 	version = max(version, stored.Version, t.root.Version)
 	isIncomplete := !t.root.Exists() || t.root.Version < version || r.root.CheckHash(marker, t.root) != nil
 	if isIncomplete {
-		t = &transaction{}
+		t = &transaction{registry: r}
 		t.root.Value.Suspension, t.root.Value.AuthMode = suspendedByRepair, AuthToken
-		// The suspension lengthens every retention.
-		t.root.Value.PendingFence = pendingFence{Version: version + 1}
-		t.root.Value.MinExpiryVersion = stored.Value.MinExpiryVersion
 		if stored.Version == version && r.root.CheckHash(marker, stored) == nil && stored.Value.AuthMode == AuthHeader {
 			t.root.Value.AuthMode = AuthHeader
 		}
@@ -74,63 +69,11 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 		return err
 	}
 	if isIncomplete {
-		if stored, err = r.holdExpiriesInRepair(ctx, stored, stored.Version == version && r.root.CheckHash(marker, stored) == nil); err == nil {
-			version = max(version, stored.Version)
-			err = r.keepExpiriesInRepair(ctx, t, version)
-		}
-		if err != nil {
+		if err := r.restoreCutoffs(ctx, t, stored.Value, version); err != nil {
 			return status.Errorf(status.Unavailable, "the settings are not repaired; repeat the command: %w", err)
 		}
 	}
 	return r.commitRepair(ctx, t, stored.ETag, version)
-}
-
-// SetExpiryReader lets RepairSettings of a Registry without a Store keep expired entries hidden. It must precede all other calls.
-// The repair does not call storedEntries.Publish, since no node may be running.
-func (r *Registry) SetExpiryReader(readExpiries ExpiryReader, storedEntries StoredEntries) {
-	r.readExpiries, r.StoredEntries, r.getTime = readExpiries, storedEntries, time.Now
-}
-
-// holdExpiriesInRepair commits a hold if stored is the newest root: a node that has the damaged pages in memory still expires
-// entries. With any other root, no node can read a retention.
-func (r *Registry) holdExpiriesInRepair(ctx context.Context, stored document.Snapshot[root], isNewest bool) (document.Snapshot[root], error) {
-	if r.readExpiries == nil || !isNewest || stored.Value.Format < formatVersion {
-		return stored, nil
-	}
-	next := stored.Value
-	next.Version++
-	next.ExpiryHold = pendingFence{Version: next.Version}
-	return r.root.Write(ctx, stored, next)
-}
-
-// keepExpiriesInRepair adds the unchecked deletions of the recorded expiries to t, whose suspension lengthens every retention.
-func (r *Registry) keepExpiriesInRepair(ctx context.Context, t *transaction, version uint64) error {
-	if r.readExpiries != nil {
-		byTenant, err := r.readExpiries(ctx, nil, func(string) bool { return true })
-		if err != nil {
-			return err
-		}
-		t.root.Version = version
-		checkCtx, cancel := context.WithTimeout(ctx, expiryCheckTimeout)
-		defer cancel()
-		// A lost page may have had these deletions with earlier cutoffs, before the entries that were stored then. The search keeps
-		// ArrivalEnd: a deletion must go on covering the imports that were exempted from it, or their resends would get another identity.
-		deletions, err := r.shortenDeletions(ctx, t.listNewDeletionsByTenant(byTenant), func(tenant string, deletion model.Deletion) (int64, error) {
-			return r.StoredEntries.FindHarmlessCutoff(checkCtx, tenant, deletion)
-		})
-		if err != nil {
-			return err
-		}
-		for tenant, expiries := range byTenant {
-			recorded := slices.DeleteFunc(slices.Clone(expiries), func(expiry model.Expiry) bool {
-				_, isUnknown := expiry.GetUnknownEnd()
-				return isUnknown
-			})
-			t.addUncheckedDeletions(tenant, recorded, deletions[tenant])
-		}
-	}
-	t.root.Value.MinExpiryVersion = version + 1
-	return nil
 }
 
 // checkPageFormats fails if a later release has written a page among keys, which a repair would delete.
@@ -270,10 +213,13 @@ func (r *Registry) readNewestPages(ctx context.Context, keys []string, t *transa
 		}
 		for tenant, expired := range stored.Expired {
 			// Imports are exempt from the deletions of the committed page, and so from those with a lower ArrivalEnd.
-			other := merged.Expired[tenant].Deletions
-			if len(other) == 0 || len(expired.Deletions) > 0 && expired.Deletions.GetLastArrivalEnd() < other.GetLastArrivalEnd() {
-				merged.Expired[tenant] = expired
+			kept := merged.Expired[tenant]
+			if other := kept.Deletions; len(other) == 0 ||
+				len(expired.Deletions) > 0 && expired.Deletions.GetLastArrivalEnd() < other.GetLastArrivalEnd() {
+				kept, expired = expired, kept
 			}
+			kept.addFloors(expired.Floors...)
+			merged.Expired[tenant] = kept
 		}
 		for id, token := range stored.Tokens {
 			if merged.Tokens[id].Revoked.IsZero() {

@@ -155,6 +155,16 @@ func checkNotShortened(before, after *registryContent, tenants []string) error {
 	return NewUnconfirmedError("this shortens the retention %s, which deletes the older lines", strings.Join(changes, ", "))
 }
 
+// admitShortening is startCancelPeriods with isConfirmed, and otherwise checkNotShortened.
+func (t *transaction) admitShortening(before *registryContent, tenants []string, isConfirmed bool) error {
+	if !isConfirmed {
+		return checkNotShortened(before, &t.registryContent, tenants)
+	}
+	t.startCancelPeriods(before, tenants, t.registry.getCurrentTime())
+	t.acceptLateCopies(before, tenants)
+	return nil
+}
+
 // UpdateOverrides replaces the overrides of tenant, which take precedence over the configuration file, with the result
 // of modify. modify may be called several times, and must be idempotent. A shorter retention needs isConfirmed.
 // keys names the values that modify sets or removes; the default is all.
@@ -165,7 +175,7 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 	if len(keys) == 0 {
 		keys = overrideKeys
 	}
-	err := r.update(ctx, func(t *transaction) error {
+	return r.update(ctx, func(t *transaction) error {
 		before := t.registryContent
 		next, err := modify(before.getOverrides(tenant))
 		previous, exists := before.pages[getPageIndex(tenant)].Overrides[tenant]
@@ -181,15 +191,8 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 		} else {
 			overrides[tenant] = next
 		}
-		if isConfirmed {
-			return nil
-		}
-		return checkNotShortened(&before, &t.registryContent, []string{tenant})
+		return t.admitShortening(&before, []string{tenant}, isConfirmed)
 	})
-	if err != nil {
-		return err
-	}
-	return r.finishFence(ctx, tenant)
 }
 
 // ApplyRetentions replaces the recorded retentions by those of this node's file, and ends any suspension. If that
@@ -199,11 +202,7 @@ func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
 	if err != nil {
 		return err
 	}
-	// After a failure, runDeletionChecker repeats and reports it.
-	if s.Refresh(ctx) == nil {
-		_ = s.finishUncheckedDeletions(ctx)
-	}
-	err = s.update(ctx, func(t *transaction) error {
+	return s.update(ctx, func(t *transaction) error {
 		before := t.registryContent
 		isAltered := t.root.Value.Suspension != "" || !maps.Equal(t.getRecordedRetentions(), configured)
 		if err := t.admitRootChange(ctx, &t.root.Value.RetentionsVersion, "the recorded retentions", isAltered); err != nil {
@@ -211,17 +210,10 @@ func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
 		}
 		t.editPage(retentionPageIndex).Retentions = configured
 		t.root.Value.Suspension = ""
-		if isConfirmed {
-			return nil
-		}
 		named := copyMap(before.getRecordedRetentions())
 		maps.Copy(named, configured)
-		return checkNotShortened(&before, &t.registryContent, slices.Sorted(maps.Keys(named)))
+		return t.admitShortening(&before, slices.Sorted(maps.Keys(named)), isConfirmed)
 	})
-	if err != nil {
-		return err
-	}
-	return s.finishFence(ctx, defaultTenantKey)
 }
 
 // waitForFileRetentions returns the retentions of the file on disk, once pollFile has loaded them.
@@ -250,8 +242,8 @@ func (s *Store) waitForFileRetentions(ctx context.Context) (retentionTable, erro
 	return nil, status.Errorf(status.Conflict, "the node has not loaded the retentions of %s: the file is empty or keeps changing", s.config.FilePath)
 }
 
-// ReadRetention reads the longest retention of tenant from the bucket. Call it before each expiry, and expire nothing after an
-// error: a node's copy may lack a change that lengthened the retention.
+// ReadRetention reads from the bucket the age from which all entries of tenant may be removed. That is its longest
+// retention, or unlimited during a cancel period. Expire nothing after an error, and call RecordCutoff before a commit.
 func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration, error) {
 	if err := s.recordFile(ctx); err != nil {
 		return 0, err
@@ -259,13 +251,18 @@ func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration
 	if err := s.Refresh(ctx); err != nil {
 		return 0, err
 	}
-	if err := s.waitUntilExpiryIsAllowed(ctx, tenant); err != nil {
-		return 0, err
+	content := s.content.Load()
+	retention := content.getRetentionPolicy(tenant).getLongestPeriod()
+	if content.isCancelable(tenant, s.getCurrentTime()) {
+		return time.Duration(unlimitedRetention), nil
 	}
-	return s.GetCachedRetention(tenant), nil
+	if s.isFileDeferred() && content.getOverrides(tenant).Retention == 0 {
+		return max(retention, time.Duration(s.file.Load().getRetentions().get(tenant))), nil
+	}
+	return retention, nil
 }
 
-// GetCachedRetention is ReadRetention from the node's copy, on which no expiry may rest.
+// GetCachedRetention returns the longest retention of tenant in the node's copy, on which no expiry may rest.
 func (s *Store) GetCachedRetention(tenant string) time.Duration {
 	return s.GetRetentionPolicy(tenant).getLongestPeriod()
 }

@@ -47,11 +47,9 @@ type Config struct {
 	Bucket     bucket.Bucket
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// ReadExpiries, if not nil, is called before each change that lengthens a retention. It requires GetTime.
+	// ReadExpiries and GetTime may be nil.
 	ReadExpiries ExpiryReader
 	GetTime      func() time.Time
-	// FenceExpiries, if not nil, is called after each change that lengthens a retention.
-	FenceExpiries ExpiryFencer
 	// AddUnreservedBytes, if not nil, is that of memory.Manager.
 	AddUnreservedBytes func(size int64)
 }
@@ -67,6 +65,8 @@ type Store struct {
 	file atomic.Pointer[File]
 	// recordedFile is the last file whose retentions this node has recorded in the bucket.
 	recordedFile atomic.Pointer[File]
+	// deferredFile is the last file that it could not record before CutoffFeature.
+	deferredFile atomic.Pointer[File]
 	versionFile  versionFile
 	// baselines caches the result of ListBaselines.
 	baselines atomic.Pointer[baselineList]
@@ -90,7 +90,7 @@ type refresh struct {
 func NewStore(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{Registry: NewRegistry(config.Bucket), config: config, refreshRequests: wait.NewSignal()}
-	s.fenceExpiries, s.logger = config.FenceExpiries, config.Logger
+	s.getFile, s.logger = s.file.Load, config.Logger
 	s.readExpiries, s.getTime = config.ReadExpiries, config.GetTime
 	s.reloadErrors = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "ringlog_settings_reload_errors_total",
@@ -145,10 +145,7 @@ func (s *Store) Run(ctx context.Context, cluster Cluster) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { s.runRecorder(ctx, cluster) })
-	group.Go(func() { s.runFencer(ctx, cluster) })
-	group.Go(func() { s.runDeletionChecker(ctx, cluster) })
 	group.Go(func() { s.runExpiryCopier(ctx, cluster) })
-	group.Go(func() { s.removeAbandonedHolds(ctx, cluster) })
 	if s.config.FilePath != "" {
 		group.Go(func() { s.pollFile(ctx) })
 	}

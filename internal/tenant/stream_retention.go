@@ -160,6 +160,23 @@ func (p RetentionPolicy) getLongestPeriod() time.Duration {
 	return time.Duration(max(p.defaultPeriod, p.streams.longestPeriod))
 }
 
+// mayExceed reports whether p may keep some stream for longer than other.
+func (p RetentionPolicy) mayExceed(other RetentionPolicy) bool {
+	switch other.streams {
+	case p.streams:
+		return p.defaultPeriod > other.defaultPeriod
+	case StreamRetention{}:
+		return p.getLongestPeriod() > time.Duration(other.defaultPeriod)
+	}
+	return true
+}
+
+// getLongestDeletion selects the entries that have expired at now by the longest period.
+func (p RetentionPolicy) getLongestDeletion(now time.Time) model.Deletion {
+	timeRange := model.TimeRange{Min: math.MinInt64, Max: now.UnixNano() - int64(p.getLongestPeriod()) - 1}
+	return model.Deletion{Query: model.AllStreamsQuery, TimeRange: timeRange, IsRetention: true}
+}
+
 // ListDeletions selects the entries that have expired at now, but not by the longest period.
 func (p RetentionPolicy) ListDeletions(now time.Time) (deletions []model.Deletion) {
 	if p.streams.encoded == "" {

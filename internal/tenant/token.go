@@ -213,9 +213,7 @@ func (r *Registry) CreateToken(ctx context.Context, tenant string, scopes []Scop
 
 // CreateTokens stores a new token for each of requests, in one commit, and returns them in that order.
 func (r *Registry) CreateTokens(ctx context.Context, requests []TokenRequest) ([]CreatedToken, error) {
-	return r.createTokens(ctx, requests, func(ctx context.Context, c *change) error {
-		return r.update(ctx, func(t *transaction) error { return t.applyChange(c, r.getCurrentTime()) })
-	})
+	return r.createTokens(ctx, requests, r.commitAlone)
 }
 
 func (r *Registry) createTokens(ctx context.Context, requests []TokenRequest, commit func(context.Context, *change) error) ([]CreatedToken, error) {

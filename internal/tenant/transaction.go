@@ -14,6 +14,7 @@ import (
 // transaction is one attempt to change the settings. Its content starts as a shallow copy of the current one.
 type transaction struct {
 	registryContent
+	registry *Registry
 	isEdited [pageCount]bool
 	// keepsReplacedPages leaves deleteReplacedPages to the caller, so that it need not delay the next commit.
 	keepsReplacedPages bool
@@ -54,17 +55,20 @@ func copyMap[Value any](source map[string]Value) map[string]Value {
 // update applies modify to the current settings and commits the result. modify may be called several times, and must
 // be idempotent. After an error, the change may have applied.
 func (r *Registry) update(ctx context.Context, modify func(*transaction) error) error {
-	if required, err := r.commitChange(ctx, modify, nil); err != nil || required == nil {
-		return err
+	for {
+		if err := r.commitChange(ctx, modify); !errors.Is(err, errImportRequired) {
+			return err
+		}
+		if err := r.importExpiries(ctx); err != nil {
+			return err
+		}
 	}
-	return r.updateWithExpiries(ctx, modify)
 }
 
-// commitChange is update, unless the change requires a reading other than finished. Then it commits only the hold for that.
-func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) error, finished *expiryReading,
-) (required *expiryReading, _ error) {
+// commitChange is update that may return errImportRequired.
+func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) error) error {
 	if err := r.updateLock.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.updateLock.Release(1)
 	var uploadedKeys []string
@@ -79,15 +83,14 @@ func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) e
 			}
 		}
 		r.advanceContent(content)
-		last, required = &transaction{registryContent: *content}, nil
+		last = &transaction{registryContent: *content, registry: r}
 		if err := modify(last); err != nil {
 			return nil, err
 		}
 		last.recordEarlierRetentions(content)
-		if tenants := last.findLengthenedTenants(content); tenants != nil {
-			if required = r.prepareLengthening(last, tenants, finished); required != nil {
-				last = &transaction{registryContent: *content}
-				last.root.Value.ExpiryHold = required.hold
+		if last.freezeCutoffs(content, r.getCurrentTime()) {
+			if err := r.checkLengthening(content); err != nil {
+				return nil, err
 			}
 		}
 		if current.Exists() && current.Value.Format < formatVersion {
@@ -103,11 +106,11 @@ func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) e
 	}
 	for {
 		if err := r.Refresh(ctx); err != nil {
-			return nil, err
+			return err
 		}
 		refreshed = r.content.Load()
 		if err := r.checkConversion(refreshed.root.Value.Format); err != nil {
-			return nil, err
+			return err
 		}
 		committed, err := r.root.Update(ctx, refreshed.root, runAttempt)
 		switch {
@@ -122,7 +125,7 @@ func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) e
 		default:
 			r.deleteUnreferencedPages(ctx, uploadedKeys)
 		}
-		return required, err
+		return err
 	}
 }
 
@@ -139,6 +142,9 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 	next.header = header{Format: formatVersion, Version: t.root.Version + 1}
 	if next.Backups[0] != (backupRecord{}) {
 		next.Format = queryErasureFormat
+	}
+	if next.CutoffStage != stageUnused {
+		next.Format = cutoffFormat
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for index, isEdited := range t.isEdited {

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/tenant"
 )
 
 var (
@@ -76,8 +77,8 @@ type history struct {
 	deletions map[string]model.Deletions
 	// expiries is empty until the retention of expiringTenant is lengthened.
 	expiries block.Exclusions
-	// firstSparedTimestamp is where expiries ends because of stored entries, or math.MaxInt64.
-	firstSparedTimestamp int64
+	// tenantSettings is nil until the first expiry.
+	tenantSettings *tenant.Store
 }
 
 func (h *history) countEvent(name string) { h.eventCounts[name]++ }
@@ -123,7 +124,6 @@ func (w *world) encodeEntry(e *entry, arrival int64) {
 	line := binary.LittleEndian.AppendUint32(nil, uint32(e.index))
 	line = append(line, make([]byte, w.getLineBytes(e.index)-len(line))...)
 	run := model.Run{Key: e.key, Entries: []model.Entry{{Timestamp: e.timestamp, Line: line, Arrival: arrival}}}
-	w.getExpiries(e.tenant).ExemptEntries(run)
 	e.payload = block.AppendRecord(nil, []model.Run{run})
 	w.entriesByPayload[string(e.payload)] = e
 }

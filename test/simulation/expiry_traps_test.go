@@ -63,7 +63,7 @@ func (s *trap) expireWith(compact func(*compactor.Compactor) error) {
 	expiredCount := len(s.entries)
 	s.isDeleted = func(e *entry) bool { return e.index < expiredCount }
 	s.startOnNode(s.b, compact)()
-	s.startOnNode(s.b, func(*compactor.Compactor) error { return s.nodes[s.b].endRetention(time.Second) })()
+	s.endRetention()
 	manifest, err := s.checkerCatalog.ReadManifest(context.Background(), expiringTenant)
 	s.checkError(err)
 	objects, err := manifest.ListObjects(context.Background(), model.AllTime)
@@ -178,28 +178,28 @@ func TestMissedExpiryOfASecondCopy(t *testing.T) {
 			publishCopy(s)
 			s.require("the manifest has the second copy", len(s.openManifest(expiringTenant)) == 1)
 			s.requireVisibleCount(0)
-			// The client sends the expired entry again, and another one of its age.
-			for _, imported := range []*entry{s.newLaterCopy(s.entries[0]), s.addImportedEntry(s.entries[0])} {
-				s.checkError(s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(imported, s.partition) }))
-			}
-			s.requireVisibleCount(2)
+			s.writeExpiringEntry()
+			s.requireVisibleCount(1)
 			s.flushAndPublish(s.b)
 			s.startOnNode(s.b, compactAll)()
-			s.requireVisibleCount(2)
+			s.requireVisibleCount(1)
 		})
 	}
 }
 
-// B's conditional PUT of an expiry is in flight while C reads the cutoff.
-func TestMissedExpiryCommitInFlightIsRefused(t *testing.T) {
+// B's conditional PUT of an expiry is in flight during the change, and A then publishes its copy.
+func TestMissedExpiryCommitInFlightIsBelowTheFloor(t *testing.T) {
 	s := newExpiryTrap(t)
 	s.flushAndPublish(s.b)
 	s.runFor(time.Minute)
 	s.retention = time.Second
 	waitForExpiry := s.startOnNode(s.b, compactAll)
 	resume := s.pauseBeforeUpload(s.b, "manifests/")
-	s.startOnNode(s.c, func(*compactor.Compactor) error { return s.nodes[s.c].endRetention(time.Second) })()
+	s.isDeleted = s.isBelowFloor
+	s.endRetention()
+	s.requireVisibleCount(0)
 	resume()
 	waitForExpiry()
-	s.requireVisibleCount(1)
+	s.flushAndPublish(s.a)
+	s.requireVisibleCount(0)
 }

@@ -3,8 +3,8 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -15,47 +15,47 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/tenant"
+	"ringlog/internal/version"
 )
 
-// endRetention lengthens the retention of expiringTenant through real settings, which have a bucket of their own, and sets
-// world.expiries. Setting world.retention to 0 stands for their hold.
-func (n *node) endRetention(previous time.Duration) error {
-	ctx, w := context.Background(), n.world
+// setStoredRetention gives expiringTenant retention, without a cancel period, in real settings with their own bucket.
+func (w *world) setStoredRetention(retention time.Duration) (err error) {
+	if w.tenantSettings == nil {
+		config := tenant.Config{Bucket: buckettest.NewMemory(), GetTime: w.getTime, Logger: slog.New(slog.DiscardHandler)}
+		if w.tenantSettings, err = tenant.NewStore(config); err != nil {
+			return err
+		}
+		w.tenantSettings.IsFeatureActive = func(version.Feature) bool { return true }
+	}
+	overrides := tenant.Overrides{Retention: tenant.Duration(retention)}
+	if w.tenantSettings.GetOverrides(expiringTenant) == overrides {
+		return nil
+	}
+	ctx, replace := context.Background(), func(tenant.Overrides) (tenant.Overrides, error) { return overrides, nil }
+	return errors.Join(w.tenantSettings.UpdateOverrides(ctx, expiringTenant, true, replace), w.tenantSettings.EndCancelPeriods(ctx))
+}
+
+// recordCutoff implements compactor.Config.RecordCutoff.
+func (w *world) recordCutoff(_ context.Context, id string, retention time.Duration, expiryTime time.Time) error {
+	if w.retention > 0 {
+		// The settings store whole seconds.
+		w.checkError(w.setStoredRetention(max(time.Second, w.retention.Truncate(time.Second))))
+	}
+	return w.tenantSettings.RecordCutoff(context.Background(), id, retention, expiryTime)
+}
+
+// endRetention lengthens the retention of expiringTenant, and sets world.expiries to its floors.
+func (w *world) endRetention() {
 	w.retention = 0
-	firstSparedTimestamp := int64(math.MaxInt64)
-	store, err := tenant.NewStore(tenant.Config{
-		Bucket: buckettest.NewMemory(), ReadExpiries: n.catalog.ReadExpiries, GetTime: w.getTime, Logger: slog.New(slog.DiscardHandler),
-	})
-	if err != nil {
-		return err
-	}
-	store.StoredEntries = tenant.StoredEntries{
-		Publish: func(context.Context) error { return nil },
-		FindHarmlessCutoff: func(_ context.Context, id string, deletion model.Deletion) (int64, error) {
-			cutoff, err := n.storage.FindHarmlessCutoff(ctx, id, deletion)
-			if err != nil {
-				cutoff = math.MinInt64
-			}
-			if cutoff < deletion.TimeRange.Max {
-				firstSparedTimestamp = cutoff + 1
-			}
-			return cutoff, err
-		},
-	}
-	for _, retention := range []time.Duration{2 * previous, previous, 2 * time.Hour} {
-		if err == nil {
-			err = store.UpdateOverrides(ctx, expiringTenant, true, func(tenant.Overrides) (tenant.Overrides, error) {
-				return tenant.Overrides{Retention: tenant.Duration(retention)}, nil
-			})
-		}
-	}
-	if err == nil {
-		if w.firstSparedTimestamp = firstSparedTimestamp; firstSparedTimestamp < math.MaxInt64 {
-			w.countEvent(earlierCutoffEvent)
-		}
-		w.expiries, err = logql.CompileDeletions(store.GetDeletions(expiringTenant, w.getTime))
-	}
-	return err
+	w.checkError(w.setStoredRetention(1000 * time.Hour))
+	var err error
+	w.expiries, err = logql.CompileDeletions(w.tenantSettings.GetDeletions(expiringTenant, w.getTime))
+	w.checkError(err)
+}
+
+// isBelowFloor reports whether a distributor would reject e.
+func (w *world) isBelowFloor(e *entry) bool {
+	return w.getExpiries(e.tenant).Overlaps(model.TimeRange{Min: e.timestamp, Max: e.timestamp})
 }
 
 func (w *world) getExpiries(tenant string) block.Exclusions {
@@ -65,16 +65,14 @@ func (w *world) getExpiries(tenant string) block.Exclusions {
 	return nil
 }
 
-// findEarlierEntries returns the indexes of the entries in the manifest that expiries neither hides nor has exempted.
+// findEarlierEntries returns the indexes of the entries in the manifest that expiries does not hide.
 func (w *world) findEarlierEntries(expiries block.Exclusions) map[int]bool {
 	merged := block.Merge(w.openManifest(expiringTenant), block.ScanOptions{TimeRange: model.AllTime, Exclusions: expiries})
 	defer merged.Close()
 	indexes := map[int]bool{}
 	for merged.Next() {
 		for _, stored := range merged.Run().Entries {
-			if stored.Origin == 0 {
-				indexes[int(binary.LittleEndian.Uint32(stored.Line))] = true
-			}
+			indexes[int(binary.LittleEndian.Uint32(stored.Line))] = true
 		}
 	}
 	w.checkError(merged.Err())
@@ -97,57 +95,36 @@ func (w *world) addImportedEntry(original *entry) *entry {
 }
 
 const (
-	lengtheningEvent   = "a longer retention follows an expiry"
-	hiddenCopyEvent    = "an expired entry is stored again, and hidden"
-	earlierCutoffEvent = "the cutoff of an expiry may select a stored entry"
+	lengtheningEvent = "a longer retention follows an expiry"
+	hiddenCopyEvent  = "an expired entry is stored again, and hidden"
 )
 
-// startLengthening ends a short retention during the faults, and then imports old entries. The other checks show that none of those
-// is hidden. The result checks that no entry is hidden that has stayed in the manifest. It also checks that none has returned
-// that had left it, unless the record of its expiry was lost, or its timestamp is among those of stored entries.
+// startLengthening ends a short retention during the faults, and then imports old entries above the floor. The other
+// checks show that no entry within the short retention is hidden. The result checks that no entry has returned that had
+// left the manifest, even if that was damaged.
 func (f *faultInjector) startLengthening() (checkNoReturn func()) {
-	shortRetention := f.drawDuration(time.Second, 5*time.Second)
-	f.retention = shortRetention
+	f.retention = f.drawDuration(time.Second, 5*time.Second).Truncate(time.Second)
 	c, startTime := f.newClient(0), f.now+f.drawDuration(faultPeriod/2, faultPeriod*3/4)
 	var removed []*entry
-	var storedBefore map[int]bool
 	var cutoff int64
-	var earlierCount int
-	var isLengthened, wasDamaged bool
-	var lengthener *node
-	f.isDeleted = func(e *entry) bool {
-		return e.tenant == expiringTenant && e.timestamp < cutoff && (!isLengthened || e.index < earlierCount)
-	}
+	f.isDeleted = func(e *entry) bool { return e.timestamp < cutoff && f.isBelowFloor(e) }
 	f.repeatUntilHealed(250*time.Millisecond, func() {
-		if isLengthened {
-			imported := f.addImportedEntry(drawElement(f.random, f.entries...))
-			f.startTask(c.process, func() { _ = c.pushEntry(imported) })
+		if f.retention == 0 {
+			if original := drawElement(f.random, f.entries...); original.timestamp >= cutoff {
+				imported := f.addImportedEntry(original)
+				f.startTask(c.process, func() { _ = c.pushEntry(imported) })
+			}
 			return
 		}
-		if f.damagedDocuments[catalog.ManifestKey(expiringTenant)] {
-			wasDamaged = true
-		} else {
+		if !f.damagedDocuments[catalog.ManifestKey(expiringTenant)] {
 			removed = f.listRemovedEntries()
-			if lengthener == nil {
-				storedBefore = f.findEarlierEntries(nil)
-			}
 		}
 		if n := f.nodes[f.drawHost()]; n != nil && n.isServing && f.drawChance(0.2) {
 			n.startStorageJob(func() { _ = compactAll(n.storage) }) // Its errors are those of the injected faults.
 		}
-		if f.now >= startTime && f.retention > 0 {
-			cutoff, f.retention = f.getTime().Add(-f.retention).UnixNano(), 0
-		}
-		if serving := f.getServingNodes(); f.retention == 0 && len(serving) > 0 && !slices.Contains(serving, lengthener) {
-			n := drawElement(f.random, serving...)
-			lengthener = n
-			f.startTask(n.process, func() {
-				if n.endRetention(shortRetention) == nil && !isLengthened {
-					isLengthened, earlierCount = true, len(f.entries)
-					wasDamaged = wasDamaged || f.damagedDocuments[catalog.ManifestKey(expiringTenant)]
-				}
-				lengthener = nil
-			})
+		if f.now >= startTime {
+			cutoff = f.getTime().Add(-f.retention).UnixNano()
+			f.endRetention()
 		}
 	})
 	return func() {
@@ -156,16 +133,10 @@ func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 		}
 		stored, visible := f.findEarlierEntries(nil), f.findEarlierEntries(f.expiries)
 		for _, e := range removed {
-			delete(storedBefore, e.index)
-			if visible[e.index] && isLengthened && !wasDamaged && e.timestamp < f.firstSparedTimestamp {
+			if visible[e.index] && f.retention == 0 {
 				f.fail("expired entry %d has returned", e.index)
 			} else if stored[e.index] && !visible[e.index] {
 				f.countEvent(hiddenCopyEvent)
-			}
-		}
-		for _, e := range f.entries {
-			if storedBefore[e.index] && stored[e.index] && !visible[e.index] && !wasDamaged {
-				f.fail("the longer retention hides the stored entry %d", e.index)
 			}
 		}
 	}
@@ -179,7 +150,7 @@ func TestRandomFaultsWithALongerRetention(t *testing.T) {
 		if w.violation != nil {
 			t.Errorf("seed %d: %v", *firstSeed+index, w.violation)
 		}
-		for _, name := range []string{lengtheningEvent, hiddenCopyEvent, earlierCutoffEvent} {
+		for _, name := range []string{lengtheningEvent, hiddenCopyEvent} {
 			eventCounts[name] += w.eventCounts[name]
 		}
 	}

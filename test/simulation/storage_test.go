@@ -94,6 +94,7 @@ func (n *node) newStorage() *compactor.Compactor {
 		Cluster: storageCluster{n}, Replicas: storageCluster{n}, RoundInterval: w.roundInterval, RoundPartBytes: w.roundPartBytes,
 		GetTables:         func() *table.Service { return n.tables },
 		PackedTenantBytes: packedTenantBytes, ReadIrrevocableDeletions: w.readIrrevocableDeletions,
+		RecordCutoff:  w.recordCutoff,
 		ReadRetention: func(_ context.Context, tenant string) (time.Duration, error) { return w.getRetention(tenant), nil },
 	})
 }

@@ -36,7 +36,7 @@ var errOutdatedDeletions = errors.New("the retention was lengthened during the q
 
 // trackWithCurrentDeletions refuses a request whose time range may come from a longer retention than the query's deletions.
 func (q *Query) trackWithCurrentDeletions(ctx context.Context, request snapshot.Request) (*snapshot.Tracker, error) {
-	if q.coordinator.GetDeletions(q.tenant).GetLastArrivalEnd() != q.deletions.GetLastArrivalEnd() {
+	if !q.deletions.ContainsExpiries(q.coordinator.GetDeletions(q.tenant)) {
 		return nil, errOutdatedDeletions
 	}
 	defer q.startPhase(phaseSnapshot).endPhase(ctx)

@@ -10,7 +10,7 @@ import (
 	"ringlog/internal/storage/compactor"
 )
 
-// Two entries that an earlier backup has expire during the next one, and a longer retention deletes their objects at once.
+// Two entries that an earlier backup has expire during the next one, and their objects are deleted at once.
 func TestRepeatedBackupRestoresNoExpiredEntry(t *testing.T) {
 	const expiredCount, retention = 2, time.Hour
 	f := newFixture(t)
@@ -22,9 +22,7 @@ func TestRepeatedBackupRestoresNoExpiredEntry(t *testing.T) {
 		ReadConfirmedTime: func(context.Context) (time.Time, error) { return time.Unix(0, expiredCount+1).Add(retention), nil },
 	})
 	runBeforeRequest(f.source, bucket.OperationGet, ".data", func() {
-		requireErrorIs(t, node.CompactAll(t.Context(), time.Hour), nil)
-		_, err := node.FenceExpiries(t.Context(), func(string) bool { return true })
-		requireErrorIs(t, err, nil)
+		requireErrorIs(t, node.CompactAll(t.Context(), 0), nil)
 	})
 	f.entryCount -= expiredCount
 	f.requireBackup()

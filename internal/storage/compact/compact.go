@@ -34,6 +34,8 @@ type Config struct {
 	Interval time.Duration
 	// ReadRetention reads from the bucket how long a tenant's entries are kept after their timestamps. 0 means forever.
 	ReadRetention func(ctx context.Context, tenant string) (time.Duration, error)
+	// RecordCutoff must succeed before the removal of the entries that are older than retention at expiryTime.
+	RecordCutoff func(ctx context.Context, tenant string, retention time.Duration, expiryTime time.Time) error
 	// GetCachedRetention, if not nil, is ReadRetention from the node's copy. It only decides whether a background pass has work.
 	GetCachedRetention func(tenant string) time.Duration
 	// ReadConfirmedTime returns a time that the bucket's clock has reached.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"ringlog/internal/catalog"
@@ -37,6 +38,12 @@ func (p *tenantCompaction) setRetention(ctx context.Context, retention time.Dura
 		now, err := p.config.ReadConfirmedTime(ctx)
 		if err != nil {
 			return fmt.Errorf("confirm the time: %w", err)
+		}
+		// Passes agree on the time, so that one commit of the settings records the cutoffs of all their tenants.
+		if !p.isForced {
+			now = now.Truncate(p.config.Interval / 2)
+		} else if p.requestTime.Unix() > 0 && now.After(p.requestTime) {
+			now = p.requestTime
 		}
 		p.retained.Min = now.UnixNano() - int64(retention)
 		if !now.Before(p.requestTime) {
@@ -73,17 +80,23 @@ func (p *tenantCompaction) mayHaveEntries(ctx context.Context, timeRange model.T
 	return hasObject, err
 }
 
-// commitChange commits the replacement of removed by output. If that expires entries, each attempt reads the retention
-// again after the root. A change that lengthens the retention then fences the root, so no paused attempt applies (I7).
+// commitChange commits the replacement of removed by output. If that expires entries, each attempt first records the
+// cutoff in the settings, so a longer retention cannot return a copy of them, however long the attempt is paused (I7).
 func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalog.Transaction, removed []catalog.Object,
 	output merge.Output,
 ) error {
 	expiredEntryCount := sumEntryCounts(removed) - sumEntryCounts(output.Objects) - output.DuplicateCount
 	change := catalog.Change{Add: output.Objects, Remove: removed, DuplicateCount: output.DuplicateCount}
 	if expiredEntryCount > 0 {
+		hasExpired := func(object catalog.Object) bool { return object.Section.TimeRange.Min < p.retained.Min }
+		if !slices.ContainsFunc(removed, hasExpired) {
+			return fmt.Errorf("refusing to drop %d entries: no input of the merge has an expired one", expiredEntryCount)
+		}
 		change.Expired = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: p.getExpiredRange()}}
 		change.MeasureCredit = p.config.Merger.NewRemovalCredit()
-		change.CheckPrecondition = func(ctx context.Context) error { return p.confirmRetention(ctx, expiredEntryCount) }
+		change.CheckPrecondition = func(ctx context.Context) error {
+			return p.config.RecordCutoff(ctx, p.tenant, p.retention, time.Unix(0, p.retained.Min).Add(p.retention))
+		}
 	}
 	return p.config.Collector.CommitChange(ctx, transaction, change, p.deletionDelay, func() {
 		p.config.Metrics.AddOutput(output)
@@ -97,18 +110,6 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 		p.config.Logger.Info("expired entries", "tenant", p.tenant, "entry_count", expiredEntryCount, "retention", p.retention,
 			"older_than", time.Unix(0, p.retained.Min).UTC())
 	})
-}
-
-// confirmRetention returns an error if the bucket has a longer retention than p.retention.
-func (p *tenantCompaction) confirmRetention(ctx context.Context, expiredEntryCount int64) error {
-	retention, err := p.config.ReadRetention(ctx, p.tenant)
-	if err != nil {
-		return fmt.Errorf("read the retention again: %w", err)
-	}
-	if retention <= 0 || retention > p.retention {
-		return fmt.Errorf("refusing to drop %d entries: the retention was %s and is now %s", expiredEntryCount, p.retention, retention)
-	}
-	return nil
 }
 
 func (p *tenantCompaction) getExpiredRange() model.TimeRange {

@@ -170,54 +170,6 @@ func TestBackgroundMaintenanceAdoptsCompactsExpiresAndCollects(t *testing.T) {
 	})
 }
 
-func TestOrphanIsPublishedOnlyAfterItsPreparation(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		noticed, orphan := f.flushRecords(1, f.newRecord(push{"acme", 1, 1, time.Hour})), f.flushRecords(1, f.newRecord(push{"acme", 1, 1, time.Hour}))
-		preparedCount := 0
-		var node *Compactor
-		node = f.newCompactorWithConfig(Config{PrepareOrphans: func(ctx context.Context, objects []model.Level0Object) {
-			preparedCount += len(objects)
-			requireNoError(t, node.PublishNoticed(ctx, catalog.Level0Set{1: model.NewIDSet(noticed.ID)}))
-			f.requirePublished(noticed, true)
-			f.requirePublished(orphan, false)
-		}})
-		time.Sleep(day)
-		requireNoError(t, node.adoptOrphans(t.Context()))
-		f.requireEntries(1)
-		if preparedCount != 2 {
-			t.Errorf("the adoption prepared %d objects, expected 2", preparedCount)
-		}
-	})
-}
-
-func TestForcedPublicationPreparesOnlyObjectsWithoutANotice(t *testing.T) {
-	for _, isErasure := range []bool{false, true} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			noticed, orphan := f.flushRecords(1, f.newRecord(push{"acme", 1, 1, time.Hour})), f.flushRecords(1, f.newRecord(push{"acme", 1, 1, time.Hour}))
-			notices := catalog.Level0Set{1: model.NewIDSet(noticed.ID)}
-			var prepared []model.Level0Object
-			var node *Compactor
-			node = f.newCompactorWithConfig(Config{
-				ListNotices: func(context.Context) (map[model.PartitionID]model.IDSet, error) { return notices, nil },
-				PrepareOrphans: func(ctx context.Context, objects []model.Level0Object) {
-					prepared = append(prepared, objects...)
-					requireNoError(t, node.PublishNoticed(ctx, notices))
-					f.requirePublished(orphan, false)
-				},
-			})
-			if isErasure {
-				requireNoError(t, node.PublishAndDeleteLevel0(t.Context()))
-			} else {
-				requireNoError(t, node.PublishFlushed(t.Context(), notices))
-			}
-			f.requireEntries(1)
-			if len(prepared) != 1 || prepared[0].ID != orphan.ID {
-				t.Errorf("the publication prepared %v, expected only %v", prepared, orphan.ID)
-			}
-		})
-	}
-}
-
 func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {

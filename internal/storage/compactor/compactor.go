@@ -59,8 +59,8 @@ type Config struct {
 	ReadIrrevocableDeletions func(ctx context.Context, tenant string) (model.Deletions, error)
 	// GetShortestRetention is as in publish.Config.
 	GetShortestRetention func(tenant string) time.Duration
-	// PrepareOrphans is as in publish.Config.
-	PrepareOrphans func(ctx context.Context, objects []model.Level0Object)
+	// RecordCutoff is as in compact.Config. By default, it permits every expiry.
+	RecordCutoff func(ctx context.Context, tenant string, retention time.Duration, expiryTime time.Time) error
 	// GetEarliestTime, if not nil, returns the time by which queries hide expired entries.
 	GetEarliestTime func() time.Time
 	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.
@@ -120,6 +120,9 @@ func New(config Config) *Compactor {
 	config.DeletionDelay = cmp.Or(config.DeletionDelay, DefaultDeletionDelay)
 	memoryBytes := max(config.Memory.GetGuaranteedBytes(memory.Round)/3*8, minMemoryBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.RecordCutoff == nil {
+		config.RecordCutoff = func(context.Context, string, time.Duration, time.Time) error { return nil }
+	}
 	if config.ReadRetention == nil {
 		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return 0, nil }
 	}
@@ -149,7 +152,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
 		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects, RecheckMetrics: c.metrics.compacted, RefusalCounter: c.metrics.refusedOffers,
 		ListOwners: c.listWorkers, SendOffer: c.sendOffer, RoundDurations: c.metrics.roundDurations, Logger: config.Logger, Memory: config.Memory,
-		PackInterval: config.PackInterval, GetShortestRetention: config.GetShortestRetention, PrepareOrphans: config.PrepareOrphans,
+		PackInterval: config.PackInterval, GetShortestRetention: config.GetShortestRetention,
 		RoundInterval: min(cmp.Or(config.RoundInterval, config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
 	}
 	if config.Cluster != nil {
@@ -160,7 +163,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, Interval: config.CompactionInterval,
 		ReadRetention: config.ReadRetention, ReadConfirmedTime: config.ReadConfirmedTime, Logger: config.Logger,
 		Metrics: c.metrics.compacted, ExpiredObjectCounter: c.metrics.expiredObjects, ExpiredEntryCounter: c.metrics.expiredEntries,
-		GetCachedRetention: config.GetCachedRetention,
+		GetCachedRetention: config.GetCachedRetention, RecordCutoff: config.RecordCutoff,
 	})
 	c.Repairer = repair.New(repair.Config{
 		Store: c.store, Memory: config.Memory, Merger: c.merger, Publisher: c.Publisher, Collector: c.collector,

@@ -28,7 +28,7 @@ func TestFenceDeletesTheCopiesOfAnInterruptedRebuild(t *testing.T) {
 		}
 		f.bucket.SetHook(func(_ context.Context, _ bucket.Operation, _ string, apply func() error) error { return apply() })
 		time.Sleep(time.Second)
-		f.fenceExpiries()
+		f.fenceAndCollect(damagedTenant)
 		requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
 		f.requireEntries(1)
 	})
@@ -49,8 +49,8 @@ func TestUnreadableManifestStopsNoWorkForOtherTenants(t *testing.T) {
 					return nil
 				}}
 				store := catalog.NewStore(catalog.Config{Bucket: bucket.VerifyReads(faulty)})
-				isSelected := func(tenant string) bool { return tenant != damagedTenant }
-				if _, err := f.newCompactorWithConfig(Config{Store: store}).FenceExpiries(t.Context(), isSelected); err != nil {
+				node := f.newCompactorWithConfig(Config{Store: store})
+				if err := errors.Join(node.DeletePublishedLevel0(t.Context(), 0), node.fenceAndCollect(t.Context(), "tenant-1")); err != nil {
 					t.Errorf("the fence of another tenant failed: %v", err)
 				}
 				if len(f.listKeys("level0/")) == 0 {

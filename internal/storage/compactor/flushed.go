@@ -17,39 +17,7 @@ var ErrSectionsDeferred = errors.New("the lines of a damaged tenant are not publ
 // PublishFlushed publishes every level-0 object and deferred section that was stored before the call, without compacting any
 // tenant. notices holds the objects that replicas have flushed, so that it can fail for one that is missing.
 func (c *Compactor) PublishFlushed(ctx context.Context, notices catalog.Level0Set) error {
-	return c.finishPublication(ctx, notices, c.PrepareAndPublishAll(ctx, notices))
-}
-
-// PublishNoticed is PublishFlushed without the objects that no query needs, if notices is from a quorum of each partition that has just
-// flushed. Their entries are unacknowledged, or copies.
-func (c *Compactor) PublishNoticed(ctx context.Context, notices catalog.Level0Set) error {
-	missing, err := c.store.ListMissingLevel0(ctx)
-	if err != nil {
-		return err
-	}
-	selected := catalog.Level0Set{}
-	for _, source := range append(notices.ListSources(), missing.ListSources()...) {
-		selected[source.Partition] = selected[source.Partition].Union(source.IDs)
-	}
-	return c.finishPublication(ctx, notices, c.PublishSelected(ctx, selected))
-}
-
-// prepareAndPublishAllWithPacks is PublishAllWithPacks with the preparation of PrepareAndPublishAll.
-func (c *Compactor) prepareAndPublishAllWithPacks(ctx context.Context) error {
-	var notices catalog.Level0Set
-	if c.config.ListNotices != nil {
-		listContext, cancel := context.WithTimeout(ctx, noticeTimeout)
-		defer cancel()
-		notices, _ = c.config.ListNotices(listContext) // A missing notice only causes a needless preparation.
-	}
-	if err := c.PrepareAndPublishAll(ctx, notices); err != nil {
-		return err
-	}
-	return c.PublishRequiredPacks(ctx)
-}
-
-// finishPublication is the part of PublishFlushed that follows the publication with the result publishErr.
-func (c *Compactor) finishPublication(ctx context.Context, notices catalog.Level0Set, publishErr error) error {
+	publishErr := c.PublishAll(ctx)
 	// Only the packs that are required by now can have entries of the earlier objects.
 	missing, err := c.store.ListMissingLevel0(ctx)
 	if publishErr == nil {

@@ -72,6 +72,12 @@ func (f *fixture) newCompactorWithConfig(config Config) *Compactor {
 		})
 	}
 	if config.ReadRetention == nil {
+		config.RecordCutoff = func(_ context.Context, _ string, retention time.Duration, _ time.Time) error {
+			if f.retention == 0 || f.retention > retention {
+				return fmt.Errorf("the retention was %s and is now %s", retention, f.retention)
+			}
+			return nil
+		}
 		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return f.retention, nil }
 	}
 	if config.ReadConfirmedTime == nil {

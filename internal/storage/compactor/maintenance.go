@@ -111,7 +111,7 @@ func (c *Compactor) adoptOrphans(ctx context.Context) error {
 func (c *Compactor) publishExpiringPacks(ctx context.Context) error {
 	isFound, err := c.HasExpiringPack(ctx)
 	if isFound {
-		if err = errors.Join(err, c.prepareAndPublishAllWithPacks(ctx)); c.config.Cluster != nil {
+		if err = errors.Join(err, c.PublishAllWithPacks(ctx)); c.config.Cluster != nil {
 			c.dropNotices(ctx, true)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/query/placement"
 	"ringlog/internal/storage/compact"
@@ -54,7 +55,7 @@ func (c *Compactor) FindOverlappingLevel0(ctx context.Context, deletions map[str
 
 // PublishAndDeleteLevel0 removes all level-0 objects that it can publish. That costs a commit for every tenant.
 func (c *Compactor) PublishAndDeleteLevel0(ctx context.Context) error {
-	err := c.prepareAndPublishAllWithPacks(ctx)
+	err := c.PublishAllWithPacks(ctx)
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, true)
 	}
@@ -117,4 +118,16 @@ func (c *Compactor) checkNoDeferredSections(ctx context.Context, tenant string) 
 		return fmt.Errorf("object %s may have deleted lines", stored[0].Key)
 	}
 	return err
+}
+
+// deleteObsoleteObjects deletes the unlisted objects and the committed deferred sections of tenant at once.
+func (c *Compactor) deleteObsoleteObjects(ctx context.Context, tenant string) error {
+	sectionKeys, err := c.store.ListCoveredSections(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	if err := c.collector.CollectTenant(ctx, tenant, catalog.CollectAllEpochs, 0); err != nil {
+		return err
+	}
+	return c.collector.DeleteAfter(ctx, sectionKeys, 0)
 }

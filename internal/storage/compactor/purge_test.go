@@ -131,7 +131,7 @@ func TestPurgeRecordsUnchangedObjectsOfClosedEpochs(t *testing.T) {
 	})
 }
 
-func TestPausedPurgeDropsNothingAfterTheRetentionIsLengthened(t *testing.T) {
+func TestPausedPurgeEvaluatesItsPreconditionAgainAfterAFence(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.publishRecords(f.newRecord(push{"acme", 2, 20, time.Hour}))
 		var lengthened error
@@ -142,7 +142,7 @@ func TestPausedPurgeDropsNothingAfterTheRetentionIsLengthened(t *testing.T) {
 		}
 		f.interceptOnce(bucket.OperationPutIf, catalog.ManifestKey("acme"), func(apply func() error) error {
 			lengthened = errInjected
-			f.fenceExpiries()
+			f.fenceAndCollect("acme")
 			return apply()
 		})
 		if _, err := f.flusher.PurgeTenant(t.Context(), job); !errors.Is(err, errInjected) {

@@ -110,7 +110,8 @@ func TestPausedExpiryDoesNotCommitUnderALongerRetention(t *testing.T) {
 				f.retention = 2 * time.Hour
 				f.interceptOnce(bucket.OperationPutIf, "manifests/", func(apply func() error) error {
 					f.retention = day
-					f.fenceExpiries()
+					_, err := f.flusher.store.ReadExpiries(t.Context(), []string{"acme"})
+					requireNoError(t, err)
 					return apply()
 				})
 				requireErrorNaming(t, f.flusher.CompactAll(t.Context(), 0), "retention")
@@ -136,21 +137,4 @@ func TestForcedCompactionRemovesAllThatHadExpiredAtItsStart(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Nothing is unpublished, but the object with the oldest line also has an unexpired one.
-func TestExpiryCanLeaveAPublishedLineBeforeItsCutoff(t *testing.T) {
-	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
-		f.publishRecords(f.newLines("hidden", 10, 5*time.Hour, time.Hour))
-		f.publishRecords(f.newLines("expired", 10, 3*time.Hour))
-		f.retention = 2 * time.Hour
-		requireNoError(t, f.flusher.Maintain(t.Context()))
-		expiries, err := f.flusher.store.ReadExpiries(t.Context(), []string{billedTenant}, func(string) bool { return true })
-		requireNoError(t, err)
-		recorded := expiries[billedTenant][0].Deletion
-		cutoff, err := f.flusher.FindHarmlessCutoff(t.Context(), billedTenant, recorded)
-		if requireNoError(t, err); cutoff >= recorded.TimeRange.Max {
-			t.Errorf("the harmless cutoff is %d, expected less than the recorded %d", cutoff, recorded.TimeRange.Max)
-		}
-	})
 }

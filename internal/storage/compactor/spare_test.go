@@ -234,7 +234,9 @@ func TestI14SpareEntriesThatOutlastTheirExpiredHolderCountAtMostOnce(t *testing.
 		old, kept := f.newLines("old", 10, 2*time.Hour), f.newLines("kept", 10, 2*time.Hour-10*time.Second)
 		f.publishInRounds(old, kept)
 		f.publishRecords(old, kept)
-		f.retention = time.Since(time.Unix(0, f.listSpareObjects(billedTenant)[0].Section.TimeRange.Min)) - 5*time.Second
+		// A background pass expires as of a multiple of half its interval.
+		oldest := time.Unix(0, f.listSpareObjects(billedTenant)[0].Section.TimeRange.Min)
+		f.retention = time.Now().Truncate(DefaultCompactionInterval/2).Sub(oldest) - 5*time.Second
 		requireNoError(t, f.flusher.Maintain(t.Context()))
 		report := f.verifyBucket()
 		require.Equal(t, [3]int64{0, 150, 50}, [3]int64{report.ProblemCount, report.StoredEntries, report.DistinctEntries})

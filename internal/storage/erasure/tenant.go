@@ -122,9 +122,14 @@ func (s *Service) sweepTenant(ctx context.Context, task tenantTask) (removedCoun
 	if err != nil {
 		return 0, err
 	}
+	expiryTime := now
+	if !task.IsForced {
+		// Sweeps agree on the time, so that one commit of the settings records the cutoffs of all their tenants.
+		expiryTime = now.Truncate(s.config.SweepInterval / 2)
+	}
 	swept := s.config.Settings.GetLifecycle(task.Tenant)
 	job := purge.Job{Tenant: task.Tenant, IsForced: task.IsForced, DeletionDelay: task.DeletionDelay}
-	if job.Deletions, job.CheckPrecondition, err = s.config.Settings.ReadRemovableDeletions(ctx, task.Tenant, now); err != nil {
+	if job.Deletions, job.CheckPrecondition, err = s.config.Settings.ReadRemovableDeletions(ctx, task.Tenant, expiryTime); err != nil {
 		return 0, err
 	}
 	// A late entry has passed a WAL and a level-0 object, and any node may have cached it. It is the only evidence of that, so

@@ -29,14 +29,6 @@ func (p *Publisher) PublishAll(ctx context.Context) error {
 	return p.AdoptLevel0(ctx, time.Time{}, time.Time{})
 }
 
-// PrepareAndPublishAll is PublishAll for a caller that does not apply the retention afterwards. It calls Config.PrepareOrphans for
-// the objects that are neither packs nor in notices.
-func (p *Publisher) PrepareAndPublishAll(ctx context.Context, notices catalog.Level0Set) error {
-	return p.adoptSelected(ctx, true, func(catalog.Level0Info) bool { return true }, func(object model.Level0Object) bool {
-		return object.ID.IsPack() || notices[object.Partition].Contains(object.ID)
-	})
-}
-
 // DeletePublishedLevel0 deletes, after deletionDelay, every stored level-0 object that a ledger lists, except those with a
 // missing or corrupt deferred section, which it repairs if it can.
 func (p *Publisher) DeletePublishedLevel0(ctx context.Context, deletionDelay time.Duration) error {
@@ -109,34 +101,13 @@ func (p *Publisher) deleteSelectedLevel0(ctx context.Context, deletionDelay time
 // time, for a forced compaction, it consults no clock and writes the final form where it can.
 func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff, packCutoff time.Time) error {
 	isForced := cutoff.IsZero()
-	return p.adoptSelected(ctx, isForced, func(info catalog.Level0Info) bool {
+	isSelected := func(info catalog.Level0Info) bool {
 		return isForced || !info.Modified.After(cutoff) && (!info.ID.IsPack() || !info.Modified.After(packCutoff))
-	}, func(model.Level0Object) bool { return isForced })
-}
-
-// PublishSelected is PublishAll for the packs, and the objects in ids.
-func (p *Publisher) PublishSelected(ctx context.Context, ids catalog.Level0Set) error {
-	return p.adoptSelected(ctx, true, func(info catalog.Level0Info) bool { return info.ID.IsPack() || ids[info.Partition].Contains(info.ID) },
-		func(model.Level0Object) bool { return true })
-}
-
-// PrepareOrphans calls Config.PrepareOrphans, if that is not nil.
-func (p *Publisher) PrepareOrphans(ctx context.Context, objects []model.Level0Object) {
-	if p.config.PrepareOrphans != nil {
-		p.config.PrepareOrphans(ctx, objects)
 	}
-}
-
-func (p *Publisher) adoptSelected(ctx context.Context, isForced bool, isSelected func(catalog.Level0Info) bool,
-	skipsPreparation func(model.Level0Object) bool,
-) error {
 	var failures parallel.ErrorSummary
 	var batch []model.Level0Object
 	var sectionCount, packSectionCount, flushCount int
 	publishBatch := func(isLast bool) {
-		if orphans := slices.DeleteFunc(slices.Clone(batch), skipsPreparation); len(orphans) > 0 {
-			p.PrepareOrphans(ctx, orphans)
-		}
 		err := p.publishAndRecord(ctx, batch, isForced, isForced && isLast)
 		if err == nil {
 			p.config.AdoptionCounter.Add(float64(len(batch)))

@@ -39,8 +39,6 @@ type Config struct {
 	// one of its entries could expire within PackInterval, since only a compaction removes expired entries.
 	GetShortestRetention func(tenant string) time.Duration
 	PackInterval         time.Duration
-	// PrepareOrphans, if not nil, precedes the publication of objects that no replica may have a notice of. It may call PublishSelected.
-	PrepareOrphans func(ctx context.Context, objects []model.Level0Object)
 	// Cluster, if not nil, shares the work of PublishAll.
 	Cluster Cluster
 	// ListOwners returns at least one and at most count nodes for a tenant's rounds, in order of preference.

@@ -49,7 +49,7 @@ func (r *Repairer) restorePublications(ctx context.Context, partition model.Part
 		return err
 	}
 	stored = slices.DeleteFunc(stored, func(object model.Level0Object) bool { return !unlisted[partition].Contains(object.ID) })
-	// PrepareOrphans may publish, which fails while a collected object is in no ledger.
+	// A publication of the cluster fails while a collected object is in no ledger.
 	collected := unlisted[partition]
 	for _, object := range stored {
 		collected = collected.Subtract(model.NewIDSet(object.ID))
@@ -57,7 +57,6 @@ func (r *Repairer) restorePublications(ctx context.Context, partition model.Part
 	if err := r.store.MarkPublished(ctx, partition, collected); err != nil {
 		return err
 	}
-	r.config.Publisher.PrepareOrphans(ctx, stored)
 	return r.publishInBatches(ctx, stored)
 }
 

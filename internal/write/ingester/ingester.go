@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -128,34 +127,25 @@ func (i *Ingester) checkDiskSpace() {
 }
 
 // Flush returns once every record that the node holds now is in the bucket. It fails if records stay unreadable.
-func (i *Ingester) Flush(ctx context.Context) error { return i.flushPartitions(ctx, i.getPartitions) }
-
-// FlushListedPartitions is Flush without the partitions that the ring no longer lists.
-func (i *Ingester) FlushListedPartitions(ctx context.Context) error {
-	return i.flushPartitions(ctx, func() []*partition {
-		return slices.DeleteFunc(i.getPartitions(), func(p *partition) bool { return !p.isListed() })
-	})
-}
-
-func (i *Ingester) flushPartitions(ctx context.Context, getPartitions func() []*partition) error {
+func (i *Ingester) Flush(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(i.waitForLastingDamage(ctx)) }()
-	return i.waitForReplicas(ctx, "flush", getPartitions, (*replica.Replica).RequestFlush)
+	return i.waitForReplicas(ctx, "flush", (*replica.Replica).RequestFlush)
 }
 
 // Publish returns once every level-0 object for which the node holds a notice now is published.
 func (i *Ingester) Publish(ctx context.Context) error {
-	return i.waitForReplicas(ctx, "publish", i.getPartitions, (*replica.Replica).RequestPublish)
+	return i.waitForReplicas(ctx, "publish", (*replica.Replica).RequestPublish)
 }
 
-func (i *Ingester) waitForReplicas(ctx context.Context, jobName string, getPartitions func() []*partition,
+func (i *Ingester) waitForReplicas(ctx context.Context, jobName string,
 	request func(*replica.Replica, func()) (cancel func()),
 ) error {
 	if i.view.Load() == nil {
 		return quorum.ErrNoRing
 	}
-	partitions := getPartitions()
+	partitions := i.getPartitions()
 	completions := make(chan struct{}, len(partitions))
 	for _, p := range partitions {
 		var cancel func()

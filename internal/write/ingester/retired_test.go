@@ -1,11 +1,9 @@
 package ingester
 
 import (
-	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
@@ -42,10 +40,6 @@ func TestPublicationOfARetiredReplicaAdvancesTheRingVersion(t *testing.T) {
 		state.AddPlacement(ring.Placement{Writable: true, DefaultShardSize: ring.MinShardSize}, partitions)
 	}))
 	c.waitUntil("the replica is retired", holder.HasRetiredData)
-	// The flush of the retired replica cannot finish, since the storage is down.
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	c.check(holder.FlushListedPartitions(ctx))
 	c.storage.setDown(false)
 	c.waitUntil("the retired replica has published", func() bool { return !holder.HasRetiredData() })
 	if count := callCount.Load(); count < 2 {

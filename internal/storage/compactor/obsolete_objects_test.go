@@ -30,16 +30,17 @@ func (f *fixture) putObjects(objects map[string][]byte) {
 	}
 }
 
-// expireAndLengthen applies retention to tenant, removes the expired entries from f.entries, and ends the retention.
-func (f *fixture) expireAndLengthen(tenant string, retention time.Duration) {
+// expireAndCollect applies retention to tenant, removes the expired entries from f.entries and the bucket, and ends the retention.
+func (f *fixture) expireAndCollect(tenant string, retention time.Duration) {
 	f.expireWithoutFence(tenant, retention)
-	f.fenceExpiries()
+	f.fenceAndCollect(tenant)
 }
 
-// fenceExpiries runs on another node than f.flusher, whose deletion queue it does not know.
-func (f *fixture) fenceExpiries() {
-	_, err := f.newCompactor().FenceExpiries(f.t.Context(), func(string) bool { return true })
-	requireNoError(f.t, err)
+// fenceAndCollect runs the last steps of an erasure on another node than f.flusher, whose deletion queue it does not know.
+func (f *fixture) fenceAndCollect(tenant string) {
+	node := f.newCompactor()
+	requireNoError(f.t, node.DeletePublishedLevel0(f.t.Context(), 0))
+	requireNoError(f.t, node.fenceAndCollect(f.t.Context(), tenant))
 }
 
 func (f *fixture) expireWithoutFence(tenant string, retention time.Duration) {
@@ -53,7 +54,7 @@ func (f *fixture) expireWithoutFence(tenant string, retention time.Duration) {
 	f.retention = 0
 }
 
-func TestSalvageReturnsNoExpiredEntry(t *testing.T) {
+func TestSalvageReturnsNoCollectedEntry(t *testing.T) {
 	for _, scenario := range []string{"level-0 and data objects", "deferred section", "corrupt section of another tenant", "corrupt ledger"} {
 		t.Run(scenario, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -71,7 +72,7 @@ func TestSalvageReturnsNoExpiredEntry(t *testing.T) {
 				}
 				// The next commit drops object from the sources of the root.
 				f.publishRecords(f.newRecord(push{damagedTenant, 1, 1, time.Minute}))
-				f.expireAndLengthen(damagedTenant, day+day/2)
+				f.expireAndCollect(damagedTenant, day+day/2)
 				if keys := f.listKeys("level0/"); len(keys) > 0 {
 					t.Errorf("the fence has left %v", keys)
 				}
@@ -93,7 +94,7 @@ func TestRestoreKeepsOldEntriesThatArrivedAfterAnExpiry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
-				f.expireAndLengthen(damagedTenant, day+day/2)
+				f.expireAndCollect(damagedTenant, day+day/2)
 				outdated := f.readObjects("manifests/", "versions/manifests/", lostPrefix)
 				time.Sleep(time.Second)
 				run := model.Run{Key: model.AppendStreamKey(nil, model.Labels{{Name: "pod", Value: "backfill"}}), Entries: []model.Entry{
@@ -119,7 +120,7 @@ func TestRestoreKeepsTheUnpublishedEntriesThatAnExpiryHasMissed(t *testing.T) {
 		unpublishedEntries := maps.Clone(f.entries[damagedTenant])
 		f.flushRecords(1, unpublished)
 		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
-		f.expireAndLengthen(damagedTenant, day+day/2)
+		f.expireAndCollect(damagedTenant, day+day/2)
 		maps.Copy(f.entries[damagedTenant], unpublishedEntries)
 		f.completeCopyAndPublish()
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
@@ -140,7 +141,7 @@ func TestSalvageOfACopyFromBeforeTheFenceKeepsEveryEntry(t *testing.T) {
 	})
 }
 
-func TestSalvageReturnsNoExpiredEntryOfAJoinedObject(t *testing.T) {
+func TestSalvageReturnsNoCollectedEntryOfAJoinedObject(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(time.Minute)
 		f.flusher.budget.ObjectBytes = 32 << 20
@@ -154,17 +155,17 @@ func TestSalvageReturnsNoExpiredEntryOfAJoinedObject(t *testing.T) {
 		if objects := f.listObjects(largeTenant); len(objects) != 1 || !objects[0].IsJoined {
 			t.Fatalf("the tenant has %d objects, expected a joined one", len(objects))
 		}
-		f.expireAndLengthen(largeTenant, time.Since(cutoff))
+		f.expireAndCollect(largeTenant, time.Since(cutoff))
 		f.completeCopyAndPublish()
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		f.requireFinalForm()
 	})
 }
 
-func TestRebuildReturnsNoExpiredEntry(t *testing.T) {
+func TestRebuildReturnsNoCollectedEntry(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
-		f.expireAndLengthen(damagedTenant, day+day/2)
+		f.expireAndCollect(damagedTenant, day+day/2)
 		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
 		f.requireEntries(1)
 	})
@@ -176,7 +177,7 @@ func TestFenceDeletesUploadsThatBeganDuringIt(t *testing.T) {
 		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
 		expiredData := f.readObject(f.listObjects(damagedTenant)[0].Key())
 		f.expireWithoutFence(damagedTenant, day+day/2)
-		f.interceptOnce(bucket.OperationDelete, "level0/", func(apply func() error) error {
+		f.interceptOnce(bucket.OperationList, "level0/deferred/"+damagedTenant, func(apply func() error) error {
 			transaction, err := f.flusher.store.Begin(t.Context(), damagedTenant)
 			if err != nil {
 				return err
@@ -184,7 +185,7 @@ func TestFenceDeletesUploadsThatBeganDuringIt(t *testing.T) {
 			uploaded := transaction.NewObject()
 			return errors.Join(f.bucket.Put(t.Context(), uploaded.Key(), expiredData), apply())
 		})
-		f.fenceExpiries()
+		f.fenceAndCollect(damagedTenant)
 		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
 		f.requireEntries(1)
 	})
@@ -218,26 +219,6 @@ func TestRootThatWasSetBackLosesNoEntryToItsExpiry(t *testing.T) {
 	}
 }
 
-func TestFenceNamesADamagedManifestAndKeepsItsObjects(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
-		key := catalog.ManifestKey(damagedTenant)
-		f.corruptObject(key, 5)
-		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
-		node := f.newCompactor()
-		finishedTenants, err := node.FenceExpiries(t.Context(), func(string) bool { return true })
-		requireErrorNaming(t, err, key)
-		if !slices.Equal(finishedTenants, []string{"tenant-1"}) {
-			t.Errorf("the finished tenants are %v, expected tenant-1", finishedTenants)
-		}
-		_, err = node.FenceExpiries(t.Context(), func(tenant string) bool { return tenant != damagedTenant })
-		requireNoError(t, err)
-		requireNoError(t, f.flusher.Rebuild(t.Context(), key))
-		f.fenceExpiries()
-		f.requireEntries(1)
-	})
-}
-
 // Each writer pauses after its upload, while the fence deletes that.
 func TestI7FenceLosesNoEntryOfAPausedWriter(t *testing.T) {
 	for name, runWriter := range map[string]func(f *fixture, unpublished []model.Level0Object) error{
@@ -258,7 +239,7 @@ func TestI7FenceLosesNoEntryOfAPausedWriter(t *testing.T) {
 				}
 				unpublished, isFenced := f.flushTenants(1, 1), false
 				f.interceptOnce(bucket.OperationPutIf, "manifests/", func(apply func() error) error {
-					f.fenceExpiries()
+					f.fenceAndCollect(damagedTenant)
 					isFenced = true
 					return apply()
 				})
