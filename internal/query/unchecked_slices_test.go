@@ -55,6 +55,40 @@ func TestCountOfManyUncheckedSlicesSendsEachFingerprintToFewWorkers(t *testing.T
 	}
 }
 
+func TestCountOnManyNodesSendsNoMoreTasksThanRunAtOnce(t *testing.T) {
+	t.Parallel()
+	const nodeCount, objectCount, maxTaskCount = 96, 960, 256
+	c := newTestCluster(t, nodeCount, useAllWorkers(t))
+	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(t.Context(), testTenant))
+	var change catalog.Change
+	for index := range int64(objectCount) {
+		entry := model.Entry{Timestamp: testStart + 1 + index, Line: []byte("line")}
+		run := model.Run{Key: newKey("service_name", "web"), Entries: []model.Entry{entry}}
+		object := c.uploadRun(transaction, []model.Run{run}, runLayout{isChecked: true, objectEntries: 1})[0]
+		// The size makes the object worth a task of its own.
+		object.Section.RawBytes, object.SummaryOffset, object.SummaryLength = 1<<30, 0, 0
+		change.Add = append(change.Add, object)
+	}
+	mustSucceed(transaction.Commit(t.Context(), change))
+	c.publishedThrough = testRange.Max
+	request := newInstantRequest(`sum(count_over_time({service_name="web"} |= "line" [1h]))`)
+	result := mustSucceed(c.queriers[0].Metrics.QueryMetric(t.Context(), request))
+	if count := result.Series[0].Points[0].Value; count != objectCount || result.Statistics.TaskCount > maxTaskCount {
+		t.Errorf("counted %v of %d entries in %d tasks; the limit is %d", count, objectCount, result.Statistics.TaskCount, maxTaskCount)
+	}
+}
+
+// useAllWorkers gives the tenant every node as a worker, each with much memory, and prevents hedges.
+func useAllWorkers(t testing.TB) func(*query.Config) {
+	return func(config *query.Config) {
+		config.Memory, config.MinHedgeDelay, config.Timeout = memorytest.NewManager(t, 4<<30), time.Hour, time.Hour
+		config.Rings = ring.NewStaticProvider(ringtest.Modify(t, config.Rings.Current(), func(state *ring.State) {
+			state.Placements = slices.Clone(state.Placements)
+			state.Placements[0].DefaultShardSize = len(state.Nodes) / 3
+		}))
+	}
+}
+
 // checkSliceCount returns the bytes of the messages of a count of the entries of publishSlices.
 func (c *testCluster) checkSliceCount(expected int64) (messageBytes int64) {
 	request := newInstantRequest(`sum(count_over_time({service_name="web"}[1h]))`)
@@ -70,14 +104,7 @@ func (c *testCluster) checkSliceCount(expected int64) (messageBytes int64) {
 func BenchmarkCountOfUncheckedSlices(b *testing.B) {
 	for _, objectCount := range []int64{1000, 4000} {
 		b.Run(fmt.Sprint("objects=", objectCount), func(b *testing.B) {
-			c := newTestCluster(b, 64, func(config *query.Config) {
-				config.Memory, config.MinHedgeDelay = memorytest.NewManager(b, 4<<30), time.Hour
-				config.Timeout = time.Hour
-				config.Rings = ring.NewStaticProvider(ringtest.Modify(b, config.Rings.Current(), func(state *ring.State) {
-					state.Placements = slices.Clone(state.Placements)
-					state.Placements[0].DefaultShardSize = len(state.Nodes) / 3
-				}))
-			})
+			c := newTestCluster(b, 64, useAllWorkers(b))
 			expected := c.publishSlices(objectCount, 100)
 			for b.Loop() {
 				b.ReportMetric(float64(c.checkSliceCount(expected)), "message-B")

@@ -21,7 +21,9 @@ const (
 	// maxBatchWeight bounds what a hedge repeats, and maxBatchIndexBytes the stored indexes that a task holds.
 	maxBatchWeight     = 4 << 30
 	maxBatchIndexBytes = 4 << 20
-	lightWeightDivisor = 32
+	// A hedge divides its batch among the other nodes, so a batch may have maxBatchWeight for each nodesPerBatchWeight.
+	nodesPerBatchWeight = 16
+	lightWeightDivisor  = 32
 	// maxRunningBatches bounds the unmerged results of one Scatter.
 	maxRunningBatches = 256
 )
@@ -126,14 +128,18 @@ func runQueues(ctx context.Context, queues [][]batch, run func(context.Context, 
 // planQueues returns a queue of batches for each core that the indexed sources use. A worker is assumed to have as many
 // cores as this node.
 func (s *scatter[Parameters, Result]) planQueues(indexes []int) (queues [][]batch) {
-	for node, routed := range s.router.routeSources(s.job.Sources, indexes, s.job.Key, s.job.PlacementKeys) {
+	routes := s.router.routeSources(s.job.Sources, indexes, s.job.Key, s.job.PlacementKeys)
+	// Queues beyond maxRunningBatches would only add requests, and would leave most nodes idle while a few have them all.
+	maxQueueCount := int64(max(maxRunningBatches/max(len(routes), 1), 1))
+	batchWeight := maxBatchWeight * int64(max(len(routes)/nodesPerBatchWeight, 1))
+	for node, routed := range routes {
 		if s.job.Key != nil {
 			return [][]batch{{{node, routed}}}
 		}
 		weight := s.sumWeights(routed)
 		// A long scan has one more queue, which computes while another waits for the bucket.
-		count := min(max(weight/s.job.MinBatchWeight, 1), int64(sched.GetCoreCount())+min(weight/maxBatchWeight, 1), int64(len(routed)))
-		queues = append(queues, divideSources(s.job.Sources, batch{node, routed}, int(count))...)
+		count := min(max(weight/s.job.MinBatchWeight, 1), int64(sched.GetCoreCount())+min(weight/maxBatchWeight, 1), int64(len(routed)), maxQueueCount)
+		queues = append(queues, divideSources(s.job.Sources, batch{node, routed}, int(count), batchWeight)...)
 	}
 	return queues
 }
@@ -165,8 +171,8 @@ func (s *scatter[Parameters, Result]) estimateCost(indexes []int) (weight int64)
 	return weight
 }
 
-// divideSources divides whole into count queues of about equal weight, each in the order of whole.
-func divideSources(sources []Source, whole batch, count int) [][]batch {
+// divideSources divides whole into count queues of about equal weight, each in the order of whole. A batch ends at batchWeight.
+func divideSources(sources []Source, whole batch, count int, batchWeight int64) [][]batch {
 	type queueSize struct{ totalWeight, batchWeight, batchIndexBytes int64 }
 	queues, sizes := make([][]batch, count), make([]queueSize, count)
 	for _, index := range whole.indexes {
@@ -177,7 +183,7 @@ func divideSources(sources []Source, whole batch, count int) [][]batch {
 			}
 		}
 		size := &sizes[lightest]
-		if len(queues[lightest]) == 0 || size.batchWeight >= maxBatchWeight || size.batchIndexBytes >= maxBatchIndexBytes {
+		if len(queues[lightest]) == 0 || size.batchWeight >= batchWeight || size.batchIndexBytes >= maxBatchIndexBytes {
 			queues[lightest] = append(queues[lightest], batch{node: whole.node})
 			*size = queueSize{totalWeight: size.totalWeight}
 		}
