@@ -54,8 +54,9 @@ type PartitionScan struct {
 	summaries     []quorum.PartitionSummary
 	recordWeights []int64
 	// listing has no records. It covers all tasks so far, and is nil until the first have ended.
-	listing    *quorum.Listing
-	stragglers stragglerDetector
+	listing      *quorum.Listing
+	listingStart snapshot.ListingStart
+	stragglers   stragglerDetector
 }
 
 // UsesPartitionTasks reports whether ScanPartitions would now call its work.
@@ -80,7 +81,8 @@ func (q *Query) ScanPartitions(ctx context.Context, timeRange model.TimeRange, w
 		partitions := current.GetReadSet(q.tenant)
 		scan := &PartitionScan{
 			query: q, ring: current, timeRange: timeRange, partitions: partitions,
-			summaries: make([]quorum.PartitionSummary, len(partitions)), recordWeights: make([]int64, len(partitions)),
+			listingStart: q.coordinator.snapshots.MarkListingStart(),
+			summaries:    make([]quorum.PartitionSummary, len(partitions)), recordWeights: make([]int64, len(partitions)),
 		}
 		err := work(scan)
 		if status.GetCode(err) != status.Conflict || ctx.Err() != nil {
@@ -235,6 +237,7 @@ func classifyPartitionResult(attemptContext context.Context, err error, isReacha
 // the time range of the scan.
 func (s *PartitionScan) TrackObjects(ctx context.Context, scope wire.Cell, limit catalog.ListLimit) (*snapshot.Tracker, error) {
 	request, isFirstListing := s.query.newLeadingRequest(scope, limit), true
+	request.FirstListingStart = s.listingStart
 	request.List = func(ctx context.Context) (quorum.Listing, error) {
 		if isFirstListing {
 			isFirstListing = false

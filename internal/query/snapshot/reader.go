@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,8 @@ type Request struct {
 	Limit catalog.ListLimit
 	// List returns the result of quorum.Client.List for Tenant and TimeRange.
 	List func(context.Context) (quorum.Listing, error)
+	// FirstListingStart is required if the first call of List returns a listing that has started earlier.
+	FirstListingStart ListingStart
 	// IsNeeded, if not nil, selects among the manifest's objects. The others take no memory.
 	IsNeeded func(*catalog.Object) bool
 	// Resolve, if not nil, omits further objects. It may see a roll-up several times. It disregards Limit.
@@ -95,6 +98,12 @@ func NewReader(config Config) *Reader {
 	}), leaves: memory.NewCache[leafKey, leafSections](config.Memory)}
 }
 
+// ListingStart tells which ledgers a Reader had read before a listing started. It is not 0.
+type ListingStart uint64
+
+// MarkListingStart returns the value for a listing that starts after the call.
+func (r *Reader) MarkListingStart() ListingStart { return ListingStart(r.packLedgerCount.Load() + 1) }
+
 // readLedgers caches the ledgers of the level-0 sections of used.
 func (r *Reader) readLedgers(ctx context.Context, used *Snapshot) error {
 	partitions := slices.Compact(slices.Sorted(maps.Values(used.level0Partitions)))
@@ -116,7 +125,8 @@ func (r *Reader) readLedgers(ctx context.Context, used *Snapshot) error {
 
 // takeSnapshot lists the replicas first and the manifest second, which is the direction in which data moves.
 func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, error) {
-	packLedgerCount := r.packLedgerCount.Load()
+	listingStart := cmp.Or(request.FirstListingStart, r.MarkListingStart())
+	request.FirstListingStart = 0
 	listing, err := request.List(ctx)
 	if err != nil {
 		return nil, err
@@ -138,7 +148,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 			return false
 		}
 		marks[fmt.Sprintf("ledger/%d", object.Partition)] = uint64(ledger.published.Len())
-		mayLackPack = mayLackPack || ledger.packLedgerCount > packLedgerCount
+		mayLackPack = mayLackPack || ledger.packLedgerCount >= uint64(listingStart)
 		return true
 	})
 	if mayLackPack {
@@ -153,9 +163,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 		if sources.manifest, err = r.addTenantObjects(ctx, request, sources, marks, requirement); err != nil {
 			return nil, err
 		}
-		sources.Records = slices.DeleteFunc(sources.Records, func(record *quorum.ListedRecord) bool {
-			return sources.isPublished(record.Partition, record.ID)
-		})
+		sources.dropPublishedRecords()
 	}
 	for _, object := range level0Objects {
 		if !sources.isPublished(object.Partition, object.ID) {

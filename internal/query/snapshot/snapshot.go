@@ -81,6 +81,18 @@ func (s *Snapshot) isPublished(partition model.PartitionID, id model.ID) bool {
 	return s.manifest != nil && s.manifest.GetSourceIDs(partition).Contains(id)
 }
 
+// dropPublishedRecords requires a manifest. The records of a partition are adjacent, and finding its IDs takes linear time.
+func (s *Snapshot) dropPublishedRecords() {
+	var previous *quorum.ListedRecord
+	var publishedIDs model.IDSet
+	s.Records = slices.DeleteFunc(s.Records, func(record *quorum.ListedRecord) bool {
+		if previous == nil || previous.Partition != record.Partition {
+			previous, publishedIDs = record, s.manifest.GetSourceIDs(record.Partition)
+		}
+		return publishedIDs.Contains(record.ID)
+	})
+}
+
 // dropNewRecords removes the records that arrived since previous. They are not needed, and without them each replan
 // has fewer records that a flush could remove, so that a slow query does not replan at every flush.
 //

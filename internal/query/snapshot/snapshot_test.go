@@ -77,3 +77,38 @@ func TestNewRecordsAreKeptOnlyWhereASectionIsGone(t *testing.T) {
 		}
 	}
 }
+
+// ledgerCatalog has a ledger, and otherwise an empty bucket.
+type ledgerCatalog struct {
+	Catalog
+	ledger model.IDSet
+}
+
+func (c ledgerCatalog) ReadLedger(context.Context, model.PartitionID) (model.IDSet, error) {
+	return c.ledger, nil
+}
+
+// Another query reads the ledger after the partition tasks have listed an object, and after a pack has replaced that.
+func TestListingFromBeforeAPackingIsRepeated(t *testing.T) {
+	packIDs := model.NewPackBlock(model.Incarnation{}, 0)
+	object, pack := model.ID{Sequence: 1}, model.ID{Sequence: packIDs.From}
+	packIDs.From++
+	reader := NewReader(Config{
+		Catalog: ledgerCatalog{catalog.New(catalog.Config{Bucket: buckettest.NewMemory()}), model.NewIDSet(object).Union(model.IDSet{packIDs})},
+	})
+	listingStart, listedIDs := reader.MarkListingStart(), []model.ID{object, pack}
+	if err := reader.readLedgers(t.Context(), &Snapshot{level0Partitions: map[string]model.PartitionID{"object": 0}}); err != nil {
+		t.Fatal(err)
+	}
+	tracker, err := reader.TrackSources(t.Context(), Request{
+		Tenant: "acme", TimeRange: model.TimeRange{Min: 1, Max: 2}, FirstListingStart: listingStart,
+		List: func(context.Context) (quorum.Listing, error) {
+			listed := quorum.ListedObject{ID: listedIDs[0]}
+			listedIDs = listedIDs[1:]
+			return quorum.Listing{Objects: []quorum.ListedObject{listed}, PublishedThrough: math.MinInt64}, nil
+		},
+	})
+	if err != nil || tracker.GetSnapshot().FindSection(catalog.Level0Key(0, pack)) == nil {
+		t.Errorf("the snapshot lacks the pack; error %v", err)
+	}
+}
