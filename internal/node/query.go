@@ -25,10 +25,10 @@ const (
 
 func (s *services) cacheObject(key string, data []byte, prefix block.SearchPrefix) {
 	idleTimeout := partIdleTimeout
-	if _, id, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 && id.IsPack() {
-		idleTimeout = model.RecentWindow
-	} else if isLevel0 {
+	if _, id, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 && !id.IsPack() {
 		idleTimeout = level0IdleTimeout
+	} else if len(prefix.Extents) == 0 {
+		idleTimeout = model.RecentWindow // Packs and the fast encoding have no search prefix.
 	}
 	s.diskCache.WriteObject(key, data, prefix, idleTimeout)
 }

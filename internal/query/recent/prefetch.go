@@ -67,6 +67,9 @@ func (s *Service) handlePrefetch(ctx context.Context, request prefetchRequest) (
 }
 
 func (s *Service) cacheRange(ctx context.Context, key string, offset, length int64) error {
+	if s.config.DiskCache.FindPresent(key, 1, func(int) (int64, int64) { return offset, length }) != 0 {
+		return nil // This node has built the object.
+	}
 	data := bufferpool.Get(int(length))[:length]
 	defer bufferpool.Put(data)
 	if err := s.config.Bucket.ReadRange(ctx, key, offset, data); err != nil {

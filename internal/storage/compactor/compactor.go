@@ -152,7 +152,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
 		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects, RecheckMetrics: c.metrics.compacted, RefusalCounter: c.metrics.refusedOffers,
 		ListOwners: c.listWorkers, SendOffer: c.sendOffer, RoundDurations: c.metrics.roundDurations, Logger: config.Logger, Memory: config.Memory,
-		PackInterval: config.PackInterval, GetShortestRetention: config.GetShortestRetention,
+		PackInterval: config.PackInterval, GetShortestRetention: config.GetShortestRetention, ReadCached: config.ReadCached,
 		RoundInterval: min(cmp.Or(config.RoundInterval, config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
 	}
 	if config.Cluster != nil {

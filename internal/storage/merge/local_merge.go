@@ -232,6 +232,7 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	}
 	object.ID = allocated.ID
 	object.Section = info.Section
+	isCached := m.Class == sched.Publish && m.store.IsRecent(object.Section.TimeRange.Max) && m.findOwnObjectID(&object)
 	if err := DescribeBlocks(&object, block.NewBytesReader(data, 0)); err != nil {
 		return nil, err
 	}
@@ -242,5 +243,5 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	}
 	object.Size = int64(len(data))
 	m.output.Objects = append(m.output.Objects, object)
-	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: m.Class == sched.Round && object.IsDense, prefix: info.SearchPrefix})
+	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: isCached || m.Class == sched.Round && object.IsDense, prefix: info.SearchPrefix})
 }

@@ -42,7 +42,7 @@ type Config struct {
 	ReadCached func(read block.Read) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.
 	GetPlacementNode func(tenant string, placementKey uint64) (node model.NodeID, isReachable bool)
-	// CacheObject is called with each object that this node uploads for a round. It must not retain data.
+	// CacheObject is called with each uploaded object that searches will soon scan on this node. It must not retain data.
 	CacheObject func(key string, data []byte, prefix block.SearchPrefix)
 	Logger      *slog.Logger
 	// PartCounter counts the parts that this node wrote, and RepeatedPartCounter those that failed on a peer.

@@ -23,9 +23,6 @@ import (
 // left to compaction, in the fast encoding. Late entries within the horizon get no run of their own, because a commit of objects
 // that end at different times would rewrite several pages of the manifest.
 
-// drawsPerWorker bounds the search for a placement key, which then fails for one slice in about 3,000.
-const drawsPerWorker = 8
-
 // WriteSlice is the function that table.Service.PublishSlice calls. records describes the elements of slice.Source.
 func (m *Merger) WriteSlice(ctx context.Context, tenant string, records []Record, slice *table.Slice) (duplicateCount int64, _ error) {
 	section := Section{Summary: model.Section{Tenant: tenant, TimeRange: model.EmptyTimeRange}}
@@ -167,18 +164,4 @@ func (w *sliceWriter) writeObject(ctx context.Context, template catalog.Object, 
 // isOnTime returns catalog.Object.IsPublishedOnTime. firstArrival is the earliest of the entries' last arrivals.
 func (m *Merger) isOnTime(firstArrival int64) bool {
 	return firstArrival >= m.environment.Now().Add(-probe.MaxCopyDelay).UnixMicro()
-}
-
-// findOwnPlacementKey returns a random key whose objects searches read on this node, or 0 if that is no worker of tenant. The commit
-// then has a worker read the objects from the bucket.
-func (m *Merger) findOwnPlacementKey(tenant string) uint64 {
-	isWorker := map[model.NodeID]bool{}
-	for drawCount := 0; drawCount < drawsPerWorker*(len(isWorker)+1); drawCount++ {
-		key := max(m.environment.Random(), 1)
-		node, _ := m.config.GetPlacementNode(tenant, key)
-		if isWorker[node] = true; node == m.config.NodeID {
-			return key
-		}
-	}
-	return 0
 }

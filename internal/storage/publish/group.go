@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
@@ -15,6 +16,8 @@ type level0Section struct {
 	merge.Section
 	partition model.PartitionID
 	id        model.ID
+	// isCached is set if Data is from the disk cache.
+	isCached bool
 }
 
 // listObjects returns one object for each of sections.
@@ -45,7 +48,7 @@ func groupTenants(objects []model.Level0Object, maxBytes int64) []tenantGroup {
 		key := catalog.Level0Key(object.Partition, object.ID)
 		for _, section := range object.Sections {
 			sectionsByTenant[section.Tenant] = append(sectionsByTenant[section.Tenant],
-				&level0Section{merge.Section{Key: key, Summary: section}, object.Partition, object.ID})
+				&level0Section{Section: merge.Section{Key: key, Summary: section}, partition: object.Partition, id: object.ID})
 		}
 	}
 	var groups []tenantGroup
@@ -63,8 +66,19 @@ func groupTenants(objects []model.Level0Object, maxBytes int64) []tenantGroup {
 	return groups
 }
 
-// prefetchGroup loads the sections of group, with one request for each object. It ignores errors: a section that is
-// not loaded is read by its tenant's merge, which reports the error.
+// dropCachedData makes the next merge of sections read the bucket, and reports whether any of them was from the disk cache.
+func dropCachedData(sections []*level0Section) (wasCached bool) {
+	for _, source := range sections {
+		if source.isCached {
+			source.Data, source.isCached, wasCached = nil, false, true
+		}
+	}
+	return wasCached
+}
+
+// prefetchGroup loads the sections of group, with one read for each object. The replica that publishes an object has usually
+// flushed it, and has it in its disk cache. prefetchGroup ignores errors: a section that is not loaded is read by its tenant's
+// merge, which reports the error.
 func (p *publication) prefetchGroup(ctx context.Context, group tenantGroup) {
 	sectionsByObject := map[string][]*level0Section{}
 	for _, sections := range group.tenants {
@@ -80,9 +94,10 @@ func (p *publication) prefetchGroup(ctx context.Context, group tenantGroup) {
 			start, end = min(start, source.Summary.Offset), max(end, source.Summary.Offset+source.Summary.Length)
 		}
 		data := make([]byte, end-start)
-		if p.store.Bucket().ReadRange(ctx, sections[0].Key, start, data) == nil {
+		isCached := p.config.ReadCached != nil && p.config.ReadCached(block.Read{Object: sections[0].Key, Offset: start, Data: data})
+		if isCached || p.store.Bucket().ReadRange(ctx, sections[0].Key, start, data) == nil {
 			for _, source := range sections {
-				source.Data = data[source.Summary.Offset-start:][:source.Summary.Length]
+				source.Data, source.isCached = data[source.Summary.Offset-start:][:source.Summary.Length], isCached
 			}
 		}
 		return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
@@ -39,6 +40,8 @@ type Config struct {
 	// one of its entries could expire within PackInterval, since only a compaction removes expired entries.
 	GetShortestRetention func(tenant string) time.Duration
 	PackInterval         time.Duration
+	// ReadCached is as in merge.Config.
+	ReadCached func(read block.Read) bool
 	// Cluster, if not nil, shares the work of PublishAll.
 	Cluster Cluster
 	// ListOwners returns at least one and at most count nodes for a tenant's rounds, in order of preference.

@@ -66,6 +66,9 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 		return slices.Concat(uncommitted, sections[half:]), err
 	}
 	if err != nil {
+		if dropCachedData(merged) {
+			return sections, nil
+		}
 		if intact := p.removeDamagedSections(ctx, merged, err); len(intact) < len(merged) {
 			return append(intact, remaining...), nil
 		}
