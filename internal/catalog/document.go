@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
@@ -85,6 +87,19 @@ func decodeRoot(data []byte) (root, uint64, error) {
 		value.Expiries = []model.Expiry{model.NewUnknownExpiry(model.UnboundedEnd)}
 	}
 	return value, version, err
+}
+
+// peekRootVersion returns the version of an encoded root of any format, or 0 if data is corrupt. It decodes no object.
+func peekRootVersion(data []byte) uint64 {
+	format := rootFormat
+	if len(data) > len(format.Magic) {
+		format.Version = data[len(format.Magic)]
+	}
+	_, version, err := document.NewCBORCodec[cbor.RawMessage](format).Decode(data)
+	if err != nil {
+		return 0
+	}
+	return version
 }
 
 // decodeEarlierRoot decodes formats 1 to 3, which have no usable record of expiries.

@@ -64,7 +64,7 @@ func (s *Store) readManifestUnlessNew(ctx context.Context, tenant string) (*Mani
 			return manifest, nil
 		}
 	}
-	return s.ReadManifest(ctx, tenant)
+	return s.readManifest(ctx, tenant, s.getCommittedRoot(tenant))
 }
 
 // CreateManifests gives each of tenants a root and a version marker, so that reading its manifest needs no listing. It skips

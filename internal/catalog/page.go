@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -72,30 +71,6 @@ func (p *page) summarize() pageReference {
 	return summary
 }
 
-// cacheEntryOverheadBytes approximates the memory of a cache entry and of the structures that hold a page.
-const cacheEntryOverheadBytes = 512
-
-func (p *page) estimateMemory() int {
-	size := cacheEntryOverheadBytes + len(p.storedRollup) + len(p.Children)*int(unsafe.Sizeof(pageReference{}))
-	for index := range p.Objects {
-		object := &p.Objects[index]
-		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey) + len(object.Rollup) + len(object.RollupDetails)
-	}
-	return size
-}
-
-func (s *Store) getPage(ctx context.Context, tenant string, id ObjectID) (*page, error) {
-	key := id.formatKey(tenant, pageSuffix)
-	if cached, ok := s.pages.GetIfPresent(key); ok {
-		return cached, nil
-	}
-	loaded, err := s.readPage(ctx, key)
-	if err == nil {
-		s.pages.Set(key, loaded)
-	}
-	return loaded, err
-}
-
 func (s *Store) readPage(ctx context.Context, key string) (*page, error) {
 	data, _, err := s.bucket.Get(ctx, key, "")
 	if errors.Is(err, bucket.ErrNotFound) {
@@ -157,20 +132,28 @@ func encodePage(content *page, storedRollup []byte, reference *pageReference) ([
 	return format.Wrap(append(payload, storedRollup...)), err
 }
 
-func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, content *page) (pageReference, error) {
+// preparePage returns the reference to a new page with content, and a function that stores that page.
+func (s *Store) preparePage(ctx context.Context, tenant string, epoch uint64, content *page) (_ pageReference, upload func() error, _ error) {
 	reference := content.summarize()
 	reference.ID = s.allocateID(epoch)
 	rollup, err := s.buildPageRollup(ctx, tenant, content)
 	if err != nil {
-		return reference, err
+		return reference, nil, err
 	}
 	data, err := encodePage(content, rollup, &reference)
+	key, isRecent := reference.ID.formatKey(tenant, pageSuffix), s.IsRecent(reference.TimeRange.Max)
+	return reference, func() error {
+		if isRecent {
+			s.peers.StartCopy(ctx, Copy{Tenant: tenant, Key: key, Data: data})
+		}
+		return s.bucket.Put(ctx, key, data)
+	}, err
+}
+
+func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, content *page) (pageReference, error) {
+	reference, upload, err := s.preparePage(ctx, tenant, epoch, content)
 	if err != nil {
 		return reference, err
 	}
-	key := reference.ID.formatKey(tenant, pageSuffix)
-	if s.IsRecent(reference.TimeRange.Max) {
-		s.peers.StartCopy(ctx, Copy{Tenant: tenant, Key: key, Data: data})
-	}
-	return reference, s.bucket.Put(ctx, key, data)
+	return reference, upload()
 }

@@ -61,16 +61,24 @@ func (s *Store) getManifestEpoch() uint64 {
 // CompareRoots reports whether c should replace held, the Data of a copy with the same key. Concurrent commits may send their roots
 // in any order. But if the root with the higher version lacks c.Sources, the bucket may have been rolled back, and neither may be used.
 func (c Copy) CompareRoots(held []byte) (isNewer, hasConflict bool) {
-	heldRoot, heldVersion, err := rootCodec.Decode(held)
-	if err != nil {
+	if peekRootVersion(c.Data) > peekRootVersion(held) {
 		return true, false
 	}
-	if _, version, err := rootCodec.Decode(c.Data); err == nil && version > heldVersion {
+	heldRoot, _, err := rootCodec.Decode(held)
+	if err != nil {
 		return true, false
 	}
 	return false, slices.ContainsFunc(c.Sources, func(source Source) bool {
 		return len(source.IDs.Subtract(heldRoot.getSourceIDs(source.Partition))) > 0
 	})
+}
+
+// getCommittedRoot returns the result of this Store's last commit of slices to tenant if that is cached, or else the zero value.
+func (s *Store) getCommittedRoot(tenant string) rootSnapshot {
+	if cached, isCached := s.roots.GetIfPresent(formatRootCopyKey(tenant, s.getManifestEpoch())); isCached && cached.snapshot.Exists() {
+		return cached.snapshot
+	}
+	return rootSnapshot{}
 }
 
 // IsRecent reports whether the nodes keep the entries from timestamp on searchable without the bucket. No answer depends on it.
@@ -93,16 +101,26 @@ func (s *Store) prefetchObjects(ctx context.Context, added []Object) {
 	}
 }
 
-// announceCommit is steps 2 and 3 for m, which includes change and was current after manifestEpoch began.
-func (m *Manifest) announceCommit(ctx context.Context, change Change, manifestEpoch uint64) {
+// announceCommit is steps 2 and 3 for m, which includes change and was current after manifestEpoch and ownCopy began.
+func (m *Manifest) announceCommit(ctx context.Context, change Change, manifestEpoch uint64, ownCopy *cachedRoot) {
 	s := m.store
 	isRecent := func(object Object) bool { return s.IsRecent(object.Section.TimeRange.Max) }
 	if !s.IsRecent(m.snapshot.Value.Tree.summarize().TimeRange.Max) && !slices.ContainsFunc(change.Remove, isRecent) {
 		return
 	}
 	data, err := rootCodec.Encode(m.snapshot.Value, m.Version())
-	if err != nil || s.peers.StoreCopy(ctx, Copy{m.tenant, formatRootCopyKey(m.tenant, manifestEpoch), data, change.Sources}) {
+	key := formatRootCopyKey(m.tenant, manifestEpoch)
+	if err != nil || s.peers.StoreCopy(ctx, Copy{m.tenant, key, data, change.Sources}) {
 		return
+	}
+	// The node that commits slices is the tenant's owner. Its searches and its next commit then fetch and decode nothing.
+	if change.IsValidated {
+		for _, pages := range change.uploaded {
+			last := pages[len(pages)-1]
+			s.cachePage(last.reference.ID.formatKey(m.tenant, pageSuffix), &page{Objects: slices.Clone(last.content.Objects), Children: last.content.Children})
+		}
+		ownCopy.snapshot = m.snapshot
+		s.roots.Set(key, ownCopy)
 	}
 	receipts := make([]model.CommitReceipt, len(change.Sources))
 	for index, source := range change.Sources {
@@ -189,6 +207,6 @@ func (m *Manifest) getListedPage(ctx context.Context, id ObjectID) (loaded *page
 	if _, isCached := s.pages.GetIfPresent(key); isCached || !m.usesPageCopies || s.peers.ReadCopy(ctx, m.tenant, key, decodeCopy) != nil {
 		return s.getPage(ctx, m.tenant, id)
 	}
-	s.pages.Set(key, loaded)
+	s.cachePage(key, loaded)
 	return loaded, nil
 }

@@ -98,6 +98,7 @@ type Store struct {
 	versions     document.Tracker[markerPayload]
 	roots        *otter.Cache[string, *cachedRoot]
 	pages        *otter.Cache[string, *page]
+	replaced     replacedPages
 	// lastUploads maps a tenant to the latest modification time of the unreferenced objects that its last collection spared.
 	lastUploads sync.Map
 

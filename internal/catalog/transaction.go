@@ -169,7 +169,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	change.Remove = slices.SortedFunc(slices.Values(change.Remove), compareObjects)
 
 	t.store.prefetchObjects(ctx, change.Add)
-	manifestEpoch := t.store.getManifestEpoch()
+	manifestEpoch, ownCopy := t.store.getManifestEpoch(), t.store.newCachedRoot()
 	base, err := t.refreshBase(ctx)
 	if err != nil {
 		return nil, err
@@ -210,7 +210,8 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 		return nil, fmt.Errorf("commit to the manifest of tenant %q: %w", t.tenant, err)
 	}
 	t.committed = committed
-	committed.announceCommit(ctx, change, manifestEpoch)
+	t.store.evictReplacedPages(obsoleteKeys)
+	committed.announceCommit(ctx, change, manifestEpoch, ownCopy)
 	for index := range change.Remove {
 		obsoleteKeys = append(obsoleteKeys, change.Remove[index].Key())
 	}

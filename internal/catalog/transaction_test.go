@@ -241,8 +241,11 @@ func TestLargeCommitIsNotStarvedBySmallOnes(t *testing.T) {
 	for range 20 {
 		added = append(added, uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2}))
 	}
+	var otherWriter sync.Mutex
 	memory.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
 		if operation == bucket.OperationPut && strings.Contains(key, store.environment.Incarnation.String()) {
+			otherWriter.Lock()
+			defer otherWriter.Unlock()
 			others = []Object{replaceObjects(t, otherStore, others...)}
 		}
 		return apply()

@@ -9,7 +9,11 @@ import (
 	"ringlog/internal/model"
 )
 
-const contendedRootLeafCount = 8
+const (
+	contendedRootLeafCount = 8
+	// maxPendingUploads bounds the pages that an editor uploads at once. A backlog of slices changes many leaves in each commit.
+	maxPendingUploads = 16
+)
 
 // treeEditor derives a new tree from a manifest. It uploads the changed pages and shares all others.
 type treeEditor struct {
@@ -20,6 +24,8 @@ type treeEditor struct {
 	replacedPages []string
 	// uploaded may be nil.
 	uploaded uploadedPages
+	// pendingUploads store the pages that storePage has returned since the last call of runUploads.
+	pendingUploads []func() error
 }
 
 // uploadedPages holds, by their first keys, the pages that refused attempts of one commit have uploaded. The next attempt
@@ -31,7 +37,7 @@ type uploadedPage struct {
 	reference pageReference
 }
 
-// storePage returns a reference to a stored page with content.
+// storePage returns a reference to a page with content, which is stored after the next call of runUploads.
 func (e *treeEditor) storePage(ctx context.Context, content *page) (pageReference, error) {
 	current, first := &e.base.snapshot.Value, content.summarize().First
 	for _, other := range e.uploaded[first] {
@@ -40,11 +46,24 @@ func (e *treeEditor) storePage(ctx context.Context, content *page) (pageReferenc
 			return other.reference, nil
 		}
 	}
-	reference, err := e.base.store.putPage(ctx, e.base.tenant, current.Epoch, content)
+	// The roll-up of an interior page is built from those that its children have in the bucket.
+	if len(content.Children) > 0 || len(e.pendingUploads) == maxPendingUploads {
+		if err := e.runUploads(); err != nil {
+			return pageReference{}, err
+		}
+	}
+	reference, upload, err := e.base.store.preparePage(ctx, e.base.tenant, current.Epoch, content)
 	if err == nil && e.uploaded != nil {
 		e.uploaded[first] = append(e.uploaded[first], uploadedPage{content, reference})
 	}
+	e.pendingUploads = append(e.pendingUploads, upload)
 	return reference, err
+}
+
+func (e *treeEditor) runUploads() error {
+	uploads := e.pendingUploads
+	e.pendingUploads = nil
+	return e.base.store.environment.RunTasks(len(uploads), maxPendingUploads, func(index int) error { return uploads[index]() })
 }
 
 // editRoot returns the root page with added and without removed, which are both sorted.
@@ -66,6 +85,9 @@ func (e *treeEditor) editRoot(ctx context.Context, added, removed []Object) (pag
 		var children []pageReference
 		children, err = e.storePages(ctx, nil, edited)
 		edited = page{Children: children}
+	}
+	if err == nil {
+		err = e.runUploads()
 	}
 	return page{Objects: recent, Children: edited.Children}, err
 }
