@@ -9,6 +9,8 @@ import (
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
 )
 
 // backlogLister represents a tenant with recordCount unflushed records.
@@ -43,5 +45,30 @@ func TestQueriesOverABacklogRunConcurrently(t *testing.T) {
 		if err := listTwice(recordCount); err != nil {
 			t.Errorf("with %d records: %v", recordCount, err)
 		}
+	}
+}
+
+// countingLister returns recordCount records, and counts its calls.
+type countingLister struct{ recordCount, callCount int }
+
+func (l *countingLister) List(ctx context.Context, tenant string, timeRange model.TimeRange, maxRecords int, cursor quorum.Cursor,
+) (quorum.Listing, error) {
+	l.callCount++
+	_, err := backlogLister{l.recordCount}.List(ctx, tenant, timeRange, maxRecords, cursor)
+	return quorum.Listing{Records: make([]quorum.ListedRecord, l.recordCount)}, err
+}
+
+func TestLargeShardListsABurstOnceAndReservesItsMemory(t *testing.T) {
+	lister := &countingLister{}
+	query := &Query{tenant: "acme", coordinator: NewCoordinator(Config{
+		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes), Lister: lister, UsesPartitionTasks: func(int) bool { return true },
+		Rings: ring.NewStaticProvider(ringtest.NewRing(t, ringtest.NewNodes(3))),
+	})}
+	defer query.releaseListing()
+	lister.recordCount = 2 * int(query.GetUnaccountedSourceCount())
+	_, err := query.ListUnpublished(t.Context(), model.AllTime, nil)
+	if err != nil || lister.callCount != 1 || query.lists.maxRecordCount < lister.recordCount {
+		t.Errorf("%d records took %d listings and a reservation for %d; error %v",
+			lister.recordCount, lister.callCount, query.lists.maxRecordCount, err)
 	}
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 )
 
@@ -30,6 +32,8 @@ const (
 	listedObjectBytes = 1 << 10
 	// replanHeadroomDivisor sizes the room for a replan, which finds a few more objects and should not wait again.
 	replanHeadroomDivisor = 16
+	// largeShardListingFactor is the multiple of the unaccounted records that a large shard lists before a reservation.
+	largeShardListingFactor = 4
 	// recordOverflowDelay is how long a list of records waits for memory.Listing alone.
 	recordOverflowDelay = 10 * time.Millisecond
 )
@@ -48,6 +52,22 @@ type listMemory struct {
 	// recordOverflowBytes is the part of overflow that is for records.
 	overflow            *memory.Overflow
 	recordOverflowBytes int64
+}
+
+// listAllPartitions lists within the memory of maxRecords. A listing fails if any partition has more than an equal share,
+// and a second one waits for the slowest of all replicas again. So a large shard may exceed the limit a few times over,
+// and reserves that memory afterwards.
+func (q *Query) listAllPartitions(ctx context.Context, timeRange model.TimeRange, maxRecords int, cursor quorum.Cursor,
+) (quorum.Listing, error) {
+	limit := maxRecords
+	if cursor == nil && q.UsesPartitionTasks() {
+		limit = max(limit, largeShardListingFactor*int(q.GetUnaccountedSourceCount()))
+	}
+	listing, err := q.coordinator.config.Lister.List(ctx, q.tenant, timeRange, limit, cursor)
+	if err == nil && len(listing.Records) > maxRecords {
+		err = q.reserveRecords(ctx, len(listing.Records))
+	}
+	return listing, err
 }
 
 // reserveRecords waits for the memory of count records.

@@ -231,7 +231,7 @@ func (q *Query) ListUnpublished(ctx context.Context, timeRange model.TimeRange, 
 		if maxRecords := max(q.lists.maxRecordCount, int(q.GetUnaccountedSourceCount())); q.partition != nil {
 			listing.Records, err = q.partition.listRecords(ctx, &q.coordinator.config, maxRecords)
 		} else {
-			listing, err = q.coordinator.config.Lister.List(ctx, q.tenant, timeRange, maxRecords, cursor)
+			listing, err = q.listAllPartitions(ctx, timeRange, maxRecords, cursor)
 		}
 		excess, isTooLarge := errors.AsType[quorum.TooManyRecordsError](err)
 		if !isTooLarge {

@@ -230,12 +230,14 @@ func (r *router) chooseRecordNode(record *quorum.ListedRecord, level0Weights map
 	if self := r.config.Self.ID; r.prefersSelf && r.getPenalty(self) == 0 && slices.Contains(record.Holders, self) {
 		return self
 	}
+	minLevel := levelNormal
 	if record.ID.IsLargeTenantObject() {
-		// The weights change with each phase and each flush, and each holder that is chosen decompresses and caches the record.
-		level0Weights = nil
+		// Each holder that is chosen decompresses and caches the record, and partition tasks do so on the first one. The
+		// weights change with each phase and each flush, and in a burst so does whether a node is busy.
+		level0Weights, minLevel = nil, levelBusy
 	}
 	holders := slices.SortedStableFunc(slices.Values(record.Holders), func(a, b model.NodeID) int {
-		return cmp.Or(cmp.Compare(r.getLoadLevel(a), r.getLoadLevel(b)),
+		return cmp.Or(cmp.Compare(max(r.getLoadLevel(a), minLevel), max(r.getLoadLevel(b), minLevel)),
 			cmp.Compare(level0Weights[a]/DefaultMinBatchWeight, level0Weights[b]/DefaultMinBatchWeight))
 	})
 	// A replica that was not asked for the listing usually has the record too.
