@@ -307,7 +307,10 @@ func TestTableCountOfALargeOverlayNeverComparesAfterAFailure(t *testing.T) {
 				w.sendPush(w.pushes[index], index%partitionCount)
 				w.sendPush(w.generatePush(2, time.Duration(index)*time.Second, time.Nanosecond), 0, 1)
 			}
-			w.checkQuery(t, histogramQuery, histogramSteps)
+			repeated := w.checkQuery(t, histogramQuery, histogramSteps)
+			if single := w.checkQuery(t, histogramQuery, histogramSteps); repeated.ProcessedLines != single.ProcessedLines {
+				t.Errorf("the count has processed %d lines with its failures, and %d without", repeated.ProcessedLines, single.ProcessedLines)
+			}
 			if counts := options.countResults(); counts[expected.next] != 3 || counts["compare"] != 0 {
 				t.Errorf("expected %q 3 times and no comparison, actual %v", expected.next, counts)
 			}

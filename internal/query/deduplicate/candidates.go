@@ -16,9 +16,9 @@ type CandidateSet struct {
 	key []byte
 }
 
-// NewCandidateSet sorts and retains fingerprints.
+// NewCandidateSet does not retain fingerprints.
 func NewCandidateSet(fingerprints []probe.Fingerprint) CandidateSet {
-	slices.SortFunc(fingerprints, probe.CompareFingerprints)
+	fingerprints = sortByFingerprint(fingerprints, func(fingerprint probe.Fingerprint) probe.Fingerprint { return fingerprint })
 	return CandidateSet{Sorted: fingerprints, Timestamps: block.NewTimestampSet(probe.AppendTimestamps(nil, fingerprints))}
 }
 

@@ -77,11 +77,8 @@ func NewProbeRouter(lists []*FingerprintList) *ProbeRouter {
 			}
 		}
 	}
-	slices.SortFunc(r.entries, func(a, b probedEntry) int {
-		if a.timestamp != b.timestamp {
-			return cmp.Compare(a.timestamp, b.timestamp)
-		}
-		return cmp.Compare(a.hash, b.hash)
+	r.entries = sortByFingerprint(r.entries, func(entry probedEntry) probe.Fingerprint {
+		return probe.Fingerprint{Timestamp: entry.timestamp, Hash: entry.hash}
 	})
 	return r
 }

@@ -192,6 +192,7 @@ func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeR
 	defer func() { l.reservedBytes.Add(-heldBytes) }()
 	err = plan.Scatter(ctx, l.query, plan.Job[tableParameters, tableResult]{
 		Procedure: tableProcedure, Sources: sources, IsLight: l.isLight, MinBatchWeight: minBatchWeight,
+		IsAllOrNothing: true,
 		Prepare: func(indexes []int, _ int) *tableParameters {
 			return &tableParameters{Leaf: l.name, Sum: l.sumParameters, Cell: whole.cell, Count: running, SourceIndexes: indexes}
 		},

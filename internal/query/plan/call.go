@@ -230,7 +230,6 @@ func (s *scatter[Parameters, Result]) decodeReply(finished *outcome[Parameters, 
 		return err
 	}
 	finished.response = nil
-	s.query.addStatistics(finished.reply.Statistics)
 	for _, position := range finished.reply.MissingRecords {
 		finished.missingIndex = finished.indexes[finished.sectionCount+position]
 		finished.indexes[finished.sectionCount+position] = -1

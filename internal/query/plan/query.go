@@ -177,10 +177,15 @@ func (q *Query) BeginAttempt() (discardScans func(context.Context) error) {
 	initial := q.getStatistics()
 	return func(ctx context.Context) error {
 		current := q.getStatistics()
-		discarded := wire.Statistics{ProcessedBytes: initial.ProcessedBytes - current.ProcessedBytes, ProcessedLines: initial.ProcessedLines - current.ProcessedLines}
-		q.addStatistics(discarded)
-		return control.AddScannedBytes(ctx, discarded.ProcessedBytes)
+		current.Add(wire.Statistics{ProcessedBytes: -initial.ProcessedBytes, ProcessedLines: -initial.ProcessedLines})
+		return q.discardScans(ctx, current)
 	}
+}
+
+// discardScans removes the processed bytes and lines of discarded from the query's statistics and limit.
+func (q *Query) discardScans(ctx context.Context, discarded wire.Statistics) error {
+	q.addStatistics(wire.Statistics{ProcessedBytes: -discarded.ProcessedBytes, ProcessedLines: -discarded.ProcessedLines})
+	return control.AddScannedBytes(ctx, -discarded.ProcessedBytes)
 }
 
 // TrackSources takes the first snapshot of scope. A query uses one tracker at a time.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -37,6 +38,8 @@ type Job[Parameters, Result any] struct {
 	MinBatchWeight int64
 	// IsLight means that the tasks read few or no lines, which divides the weight of the sources by lightWeightDivisor.
 	IsLight bool
+	// IsAllOrNothing means that the caller discards all results after an error, so their scans do not count for the query.
+	IsAllOrNothing bool
 	// TimeRange, if not nil, contains the timestamps of all lines that the tasks read.
 	TimeRange *model.TimeRange
 	// Key, if not nil, keeps Sources, which must be sections, in one batch for the worker of that placement key.
@@ -69,9 +72,11 @@ type scatter[Parameters, Result any] struct {
 	// receivedBytes is the decoded size of all replies so far.
 	receivedBytes atomic.Int64
 
-	// mutex serializes the calls of job's functions, and guards stale.
+	// mutex serializes the calls of job's functions, and guards the remaining fields.
 	mutex sync.Mutex
 	stale *snapshot.StaleError
+	// collected holds the statistics of the replies that the query has been charged for.
+	collected wire.Statistics
 }
 
 // Scatter sends each node one request with the sources that it has, or one for each of its cores if they are large. The
@@ -102,7 +107,10 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 		return s.collectOutcomes(ctx, outcomes)
 	})
 	if err == nil && s.stale != nil {
-		return s.stale
+		err = s.stale
+	}
+	if err != nil && job.IsAllOrNothing && ctx.Err() == nil {
+		return cmp.Or(query.discardScans(ctx, s.collected), err)
 	}
 	return err
 }
@@ -212,6 +220,8 @@ func (s *scatter[Parameters, Result]) collectOutcomes(ctx context.Context, outco
 		if err := s.decodeReply(finished); err != nil {
 			return err
 		}
+		s.collected.Add(finished.reply.Statistics)
+		s.query.addStatistics(finished.reply.Statistics)
 		if err := control.AddScannedBytes(ctx, finished.reply.Statistics.ProcessedBytes); err != nil {
 			return err
 		}
