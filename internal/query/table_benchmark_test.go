@@ -100,3 +100,23 @@ func BenchmarkCountOfResends(b *testing.B) {
 	}
 	b.Log(options.countResults())
 }
+
+// BenchmarkCountOfManyRecords counts four seconds of the largest burst's records on 63 nodes and 8 tables. Each has one
+// entry, so the time is that of a record apart from its lines.
+func BenchmarkCountOfManyRecords(b *testing.B) {
+	const nodeCount, recordCount = 63, 120_000
+	options := &tableOptions{router: tableRouter{rangeCount: 8}, horizon: time.Hour, maxBytes: 1 << 30}
+	c := newTestCluster(b, nodeCount, useAllWorkers(b), options.configureNode, func(config *query.Config) {
+		config.Memory = memorytest.NewManager(b, 16<<30)
+	})
+	expected := c.publishSlices(4, 1) + recordCount
+	c.sequence = model.LargeTenantSequence
+	for index := range int64(recordCount) {
+		entry := model.Entry{Timestamp: testStart + 1 + index%2000*2e6, Line: fmt.Append(nil, "record ", index)}
+		c.pushRuns(int(index*nodeCount/recordCount), model.Run{Key: newKey("service_name", "web"), Entries: []model.Entry{entry}})
+	}
+	for c.checkSliceCount(expected); b.Loop(); {
+		c.checkSliceCount(expected)
+	}
+	b.Log(options.countResults())
+}
