@@ -1,6 +1,7 @@
 package test
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -19,6 +20,13 @@ func TestNodeBehindASlowLinkIsUnready(t *testing.T) {
 		requireNoError(t, cluster.Links.SetRoundTrip(0, cluster.Nodes[0].PID, 400*time.Millisecond))
 		answer := cluster.getClient(t, 0, "").send(http.MethodGet, "/ready", nil)
 		return answer.statusCode == http.StatusServiceUnavailable && strings.Contains(string(answer.body), "much slower than its peers")
+	})
+	waitUntil(t, "the slow node closes a reused connection", func() bool {
+		response, err := http.Post(cluster.Nodes[0].HTTPURL+"/loki/api/v1/push", "application/json", strings.NewReader(`{"streams":[]}`))
+		requireNoError(t, err)
+		_, _ = io.Copy(io.Discard, response.Body)
+		requireNoError(t, response.Body.Close())
+		return response.Close
 	})
 	client := cluster.getClient(t, 1, writer.tenant)
 	requireNoError(t, writer.pushBatch(client))

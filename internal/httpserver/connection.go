@@ -28,6 +28,8 @@ func getUptime() time.Duration { return time.Since(processStart) }
 type connection struct {
 	*sched.Socket
 	listener *limitedListener
+	// acceptTime is a reading of getUptime.
+	acceptTime time.Duration
 	// workingCount is the number of handlers that are running and are not waiting for their client.
 	workingCount atomic.Int64
 	// requestWeight is the connection's part of limitedListener.requestWeight.
@@ -51,6 +53,18 @@ type connection struct {
 	defaultBufferBytes atomic.Int64
 	// value holds the result of GetConnectionValue.
 	value atomic.Value
+}
+
+// minConnectionAge bounds the handshakes of a client that has no other node to go to.
+const minConnectionAge = 5 * time.Second
+
+// CloseOldConnection ends the connection of request after the response, unless it is younger than minConnectionAge. A balancer of
+// connections sends only new ones to the ready nodes.
+func CloseOldConnection(writer http.ResponseWriter, request *http.Request) {
+	current, isTracked := request.Context().Value(connectionKey{}).(*connection)
+	if isTracked && getUptime()-current.acceptTime >= minConnectionAge {
+		writer.Header().Set("Connection", "close")
+	}
 }
 
 func (c *connection) recordProgress() { c.lastProgress.Store(int64(getUptime())) }

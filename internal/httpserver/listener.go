@@ -135,7 +135,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		l.isClientWaiting.Store(true)
 		time.Sleep(capacityPollInterval)
 	}
-	accepted := &connection{Socket: sched.NewSocket(socket), listener: l}
+	accepted := &connection{Socket: sched.NewSocket(socket), listener: l, acceptTime: getUptime()}
 	accepted.recordProgress()
 	accepted.defaultBufferBytes.Store(l.refusedBodies.defaultBufferBytes.Load())
 	l.mutex.Lock()

@@ -1,0 +1,56 @@
+# One list of slow machines
+
+## The problem
+
+In [the production run of 94c957e7](../measurements/full-size-with-slices.md), nodes became unready 314 times and ready again 309 times, and the slowest
+node's mean push took 2 s at the baseline. The first guess was that an unready node has no load, and so looks healthy. The logs and the machines' records
+show three other causes:
+
+| Cause | Evidence |
+| --- | --- |
+| The limit of one node in eight kept those with the least IDs, and each node computed it from the reports that it had | Node 84, the second slowest, was ready again after 3 to 8 s, although a verdict held for 10 s. 141 of the 309 verdicts ended before that |
+| Work made outliers | 224 verdicts were for round trips, all in the burst. 176 of those were on nodes whose hosts withheld under 30% |
+| Each node knew only the outliers that it had called | Nodes disagreed about owners and table nodes |
+
+On the slow nodes, pushes waited for the window, for their forward and for their body. Their CPU slots were nearly empty (0.4 to 0.7 of 8 for pushes): the time
+went to the network, which runs outside the slots. Peers logged "no reply for 1s" 52,000 times, most often of those nodes.
+
+## Steal time predicts the latency
+
+The ratio is stolen time over stolen plus running time, in 5 s samples of all nodes at the baseline.
+
+| Ratio | Samples | Mean push, ms: median; 90th percentile |
+| --- | --- | --- |
+| Under 20% | 1,502 | 25 to 27; 36 to 40 |
+| 20 to 40% | 506 | 28 to 33; 45 to 53 |
+| 40 to 50% | 87 | 35 to 51; 62 to 148 |
+| 50 to 60% | 42 | 62 to 75; 175 to 342 |
+| 60 to 70% | 26 | 181 to 206; 703 to 839 |
+| From 70% | 41 | 983 to 2,011; over 2,400 |
+
+The worst machines had 76 to 85% already while they were idle, when only 12 to 16% of all their time was stolen. So this ratio outlasts the work, and the fraction
+of all time does not. Idle healthy machines reach 40% by their wake-ups alone, which is why a tenth of the time always counts as running. From 8 to 21 of the 126
+nodes exceeded 40% at a time, so the limit is now a fifth.
+
+## Options for a common list
+
+| Option | Why not |
+| --- | --- |
+| In the ring | Each change is a ring version, which all nodes read from the bucket |
+| At the ring controller | It polls two nodes every 2 s, and may itself be slow. All nodes would have to call it |
+| Each slow node tells all others | The slowest machines would open a connection to every node |
+| **Gossip of claims, ranked by each reader** (fa1ba9f8) | Chosen. About log3(N) connections a node, and no message without a slow node |
+
+A claim expires by the clocks, on which [the nodes agree](../../docs/clocks.md) anyway. With relative lifetimes, two nodes behind a slow link would renew a dead node's claim for each other.
+
+## The burst window (91ba2bec)
+
+The same run refused a burst while nodes were a fifth idle. Its probes of link delay measured the queues of busy CPUs, and were deleted with the pacing of the bucket's
+traffic (0a5ab011). But latency alone cannot tell the two apart either: a queue of 50 ms on each of two or three links adds about as much as busy CPUs did. A full link also loses
+packets, so the target is now 200 ms, and 80 ms only while 0.3% of the node's TCP segments are lost. Duplicates do not count, since a paused receiver causes those.
+
+## Ring changes (5a5db6ac)
+
+The 37 ring versions were 12 placements. Each added one or two partitions, and only the killed node was ever down, for 3 s. So they came from the rule that replaces
+a partition whose replicas have required a third for 5 s. Near most, some node's WAL had 0 to 3 syncs a second for 10 s, and slow nodes were silent for seconds. The log did not name the
+partition, so which of the rule's two conditions held is unknown. Up to two such partitions of a large ring now get 35 s. Freezing the ring while many partitions lag was not built: never more than two were due.
