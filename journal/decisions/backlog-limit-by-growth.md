@@ -33,3 +33,5 @@ the capacity for 15 s would refuse a burst that fits.
 - **An average of the published bytes of each sample.** The commit of a round then looked like ten times the capacity, and raised the target above the backlog. Rates now count from commit to commit.
 - **One time constant of 15 s for the correction.** It held the goodput at its floor of 85% after every start of a limit. An excess now drains over 75 s.
 - **A threshold on the share of writes.** It either hid an overload beside searches, or refused a burst that fits alone. The growth under saturation now counts as if publishing had had the searches' time.
+- **A refusal by each limited node.** In `--scenario scale-out --scale 0.4`, the cluster took the whole burst 30 s after five nodes had joined, but 5 to 40 pushes a second still got 429 from single
+  nodes that were behind. Such a node now forwards them, and refuses only while its target does too.

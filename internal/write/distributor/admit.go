@@ -49,7 +49,7 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 		j.isAboveBaseline = burst.IsAboveBaseline
 		if err = limiter.Check(); err != nil {
 			d.countRefusal(causeRate)
-		} else if d.exceedsBacklogLimit(j.state, burst) {
+		} else if j.backlogRoute = d.selectBacklogRoute(j, burst); j.backlogRoute == routeNowhere {
 			d.countRefusal(causeBacklog)
 			d.burstWindow.RecordRefusal()
 			err = errBacklogLimited

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
@@ -53,4 +54,32 @@ func TestGrowingBacklogRefusesOnlyABurstAndBeforeItsBodyIsRead(t *testing.T) {
 	_, err := sender.Push(t.Context(), request)
 	checkNoError(t, err)
 	checkEqual(t, true, testutil.ToFloat64(sender.metrics.refusals.WithLabelValues(string(causeBacklog))) > 0)
+}
+
+func TestBacklogOfOneMemberRefusesNothing(t *testing.T) {
+	c := startCluster(t, 3)
+	c.rings.Set(ringtest.Modify(t, c.rings.Current(), func(state *ring.State) { state.ClusterVersion = backlogLimitFeature.Version }))
+	c.limits.BaselineBytesPerSecond = 1
+	limited, others := c.getMembers()[0], c.getMembers()[1:]
+	limited.forwardHedgeDelay, others[0].forwardHedgeDelay = time.Hour, time.Hour
+	limited.mustPush(t, encodeBody(generateLines(3, 1_000_000), "web"))
+	limited.limitBacklogs(testTenant)
+	getLastNode := func() model.NodeID { return c.getStored()[len(c.getStored())-1].node }
+	limited.mustPush(t, encodeBody([]string{"forwarded"}, "web"))
+	checkEqual(t, true, getLastNode() != limited.config.NodeID)
+
+	waitUntil(t, "a saturated member has processed a push that the limited one has refused", func() bool {
+		c.recordSaturation(others[0])
+		others[0].mustPush(t, encodeBody([]string{"offloaded"}, "web"))
+		return testutil.ToFloat64(others[0].metrics.hedges) > 0
+	})
+
+	for _, other := range others {
+		other.limitBacklogs(testTenant)
+	}
+	waitUntil(t, "a member refuses the burst by itself", func() bool {
+		_, _ = limited.Push(t.Context(), newRequest(encodeBody([]string{"excess"}, "web")))
+		_, err := limited.Push(t.Context(), newUnreadableRequest())
+		return status.GetCode(err) == status.RateLimited
+	})
 }

@@ -257,6 +257,9 @@ func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, bu
 // route processes a push here or on one of the tenant's distributors.
 func (d *Distributor) route(ctx context.Context, j *pushJob) (push.Rejection, error) {
 	current := d.config.Rings.Current()
+	if j.backlogRoute == routeElsewhere {
+		return d.forwardToOtherMember(ctx, current, j)
+	}
 	if target, isRemote := d.selectDistributor(current, j); isRemote && j.request.CanForward(current.GetClusterVersion()) {
 		return d.forward(ctx, target, j)
 	}
@@ -275,6 +278,9 @@ type pushJob struct {
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
 	batching  quorum.Batching
+	// isForwarded means that another node has received the push.
+	isForwarded  bool
+	backlogRoute backlogRoute
 	// isAboveBaseline is the tenant's state at the push's arrival.
 	isAboveBaseline bool
 	// isAdmitted is set once this node may have stored entries. It has then charged admittedBytes.

@@ -41,6 +41,9 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 	rejection, err := peer.Call(ctx, d.config.Peers, request, func(ctx context.Context, index int) (rejection push.Rejection, _ error) {
 		if index == 0 {
 			remote = d.callDistributor(ctx, nextHop, target, j)
+			if remote.Code == status.RateLimited && remote.MaxMultiple > 0 && j.backlogRoute == routeHereIfRefused {
+				remote = forwardResponse{IsDeclined: true, Code: status.Unavailable, Message: remote.Message}
+			}
 			return remote.getResult()
 		}
 		d.metrics.hedges.Inc()
@@ -154,7 +157,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body, Mapping: header.Mapping,
 		Nonce: header.Nonce,
-	}, batching: header.Batching, settingsVersion: header.SettingsVersion, firstArrival: header.FirstArrival}
+	}, batching: header.Batching, settingsVersion: header.SettingsVersion, firstArrival: header.FirstArrival, isForwarded: true}
 	if header.Report != nil {
 		d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { limiter.ApplyForwardedReport(*header.Report) })
 	}
