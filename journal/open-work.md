@@ -31,3 +31,9 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 - LogQL has no filter for "the line or any metadata", so in over 500,000 lines the page searches an ID under at most six metadata names ([decision](decisions/finding-a-burst.md)).
 - `/patterns` makes 32 to 64 log queries in sequence, and the page asks for two periods. Neither it nor the start page has run on a large cluster.
 - One JSON message with optional fields has a pattern for each shape. Lines with one timestamp are sampled in the order of their streams.
+
+## Retention ([cutoff](decisions/retention-cutoff.md))
+
+- Unmeasured with 30,000 tenants: the import of the manifests' expiries after `finalize-upgrade`, and the first expiry of each tenant, which changes the settings.
+- A re-created tenant keeps its ID. The entry says what an internal one needs first.
+- The table simulation's own slice writer makes objects that span midnight, whose merges are refused. It should split them by day.

@@ -11,7 +11,8 @@ import (
 // expiry may commit during the hold.
 
 var errCutoffsInactive = status.Errorf(status.Unimplemented, "a change that may lengthen a retention needs cluster "+
-	"version %d; run 'ringlog admin finalize-upgrade', or pass --confirm to accept that copies of expired lines may return",
+	"version %d; run 'ringlog admin finalize-upgrade', "+
+	"or pass --confirm to accept that copies of expired lines may return",
 	CutoffFeature.Version)
 
 // tenantList names the tenants of a longer retention of the previous release. The zero value names none.
@@ -35,11 +36,16 @@ func (r *Registry) lacksCutoffs(c *registryContent) bool {
 	return r.readExpiries != nil && c.root.Value.CutoffStage == stageUnused && !r.IsFeatureActive(CutoffFeature)
 }
 
+// isLengthenedWithoutCutoffs reports whether t may lengthen the retention of tenant while before lacks cutoffs.
+func (t *transaction) isLengthenedWithoutCutoffs(before *registryContent, tenant string) bool {
+	return t.registry.lacksCutoffs(before) && t.getRetentionPolicy(tenant).mayExceed(before.getRetentionPolicy(tenant))
+}
+
 // acceptLateCopies lets a confirmed change lengthen the retentions of tenants without floors, so that an operator can
 // undo a shorter retention, which has no cancel period yet.
 func (t *transaction) acceptLateCopies(before *registryContent, tenants []string) {
 	for _, tenant := range tenants {
-		if !t.registry.lacksCutoffs(before) || !t.getRetentionPolicy(tenant).mayExceed(before.getRetentionPolicy(tenant)) {
+		if !t.isLengthenedWithoutCutoffs(before, tenant) {
 			continue
 		}
 		if tenant == defaultTenantKey {
@@ -56,7 +62,7 @@ func (t *transaction) admitWithoutCutoffs(before *registryContent, c *change) er
 	for tenant := range c.Overrides {
 		if c.IsConfirmed || c.IsWithoutData[tenant] && before.isNewTenant(tenant) {
 			t.acceptLateCopies(before, []string{tenant})
-		} else if t.registry.lacksCutoffs(before) && t.getRetentionPolicy(tenant).mayExceed(before.getRetentionPolicy(tenant)) {
+		} else if t.isLengthenedWithoutCutoffs(before, tenant) {
 			return errCutoffsInactive
 		}
 	}

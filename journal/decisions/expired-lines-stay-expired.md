@@ -1,5 +1,7 @@
 # A longer retention deletes the obsolete objects
 
+Replaced by a [stored cutoff](retention-cutoff.md).
+
 **Problem.** Expired lines returned in two ways once the retention was lengthened.
 
 1. `admin compact` expired only flushed lines, so all 2,000 unflushed lines of a test returned. It also used the confirmed time, which

@@ -1,5 +1,7 @@
 # A longer retention stores a deletion for each expiry
 
+Replaced by a [stored cutoff](retention-cutoff.md).
+
 Two parts lost lines and were changed later: the [assumed expiry](../bugs/deletion/assumed-expiry-deleted-lines.md), and the
 [deletion of stored lines before the cutoff](../bugs/deletion/cutoff-deleted-stored-lines.md).
 

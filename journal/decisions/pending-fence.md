@@ -1,5 +1,7 @@
 # The fence of a longer retention was lost in a crash, and blocked other changes
 
+Replaced by a [stored cutoff](retention-cutoff.md).
+
 **Found by** its author, by reading, and shown by an independent tester (a model), on the storage fixes.
 
 **Symptom.** A node stored a longer retention and crashed before it had fenced the manifest. The operator repeated the command through another

@@ -138,3 +138,17 @@ func TestForcedCompactionRemovesAllThatHadExpiredAtItsStart(t *testing.T) {
 		})
 	}
 }
+
+func TestManifestRecordsTheCutoffOfAnExpiry(t *testing.T) {
+	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
+		f.publishRecords(f.newLines("expired", 10, 3*time.Hour))
+		expected := f.listObjects(billedTenant)[0].Section.TimeRange.Max
+		f.retention = 2 * time.Hour
+		requireNoError(t, f.flusher.Maintain(t.Context()))
+		byTenant, err := f.flusher.store.ReadExpiries(t.Context(), nil)
+		requireNoError(t, err)
+		if actual := byTenant[billedTenant]; len(actual) != 1 || actual[0].Deletion.TimeRange.Max != expected {
+			t.Errorf("the expiries are %+v, expected one with the cutoff %d", actual, expected)
+		}
+	})
+}
