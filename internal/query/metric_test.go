@@ -73,6 +73,9 @@ func (w *metricWorld) runRandomHistory(t *testing.T, check func(w *metricWorld, 
 		if node.Metrics.CellBytes = cellBytes; streamCount == 2 {
 			node.Metrics.FingerprintsPerFetch = -1 << 30 // Every probe is regrouped.
 		}
+		if cellBytes == 100<<10 {
+			node.Metrics.SubqueryEntries = 100
+		}
 	}
 	for index := range 100 {
 		offset := time.Duration(index) * 600 * time.Millisecond

@@ -83,6 +83,7 @@ func New(config Config) *Services {
 	metrics.RegisterProcedures(taskRunner, metricsConfig)
 	coordinator := plan.NewCoordinator(config.Config)
 	metricService := metrics.NewService(coordinator, metricsConfig)
+	metricService.RegisterSubqueries(config.Server)
 	if config.GetUnrecordedTimeCorrection == nil {
 		config.GetUnrecordedTimeCorrection = func() *ring.TimeCorrection { return nil }
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory/memorytest"
@@ -53,6 +55,23 @@ func TestCountOfManyUncheckedSlicesSendsEachFingerprintToFewWorkers(t *testing.T
 	if regrouped, cached := messageBytes[0], messageBytes[1<<30]; regrouped >= cached {
 		t.Errorf("the messages have %d bytes with objects grouped by time, and %d by cache", regrouped, cached)
 	}
+}
+
+func TestSubqueriesDivideALargeComparisonAndSurviveADeadNode(t *testing.T) {
+	t.Parallel()
+	options := &tableOptions{router: tableRouter{rangeCount: 1}, horizon: time.Second, maxBytes: 1 << 30}
+	c := newTestCluster(t, 5, options.configureNode, func(config *query.Config) { config.UsesTables = nil })
+	expected := c.publishSlices(250, 2)
+	c.queriers[0].Metrics.SubqueryEntries = 100
+	c.checkSliceCount(expected)
+	for index, registry := range options.registries {
+		// Each subquery has a base and a comparison, and the first node only waits for them.
+		if phaseCount := testutil.CollectAndCount(registry, "ringlog_querier_count_phase_seconds"); phaseCount != min(index+1, 2) {
+			t.Errorf("node %d has run %d kinds of phases; expected %d", index, phaseCount, min(index+1, 2))
+		}
+	}
+	c.servers[2].Close()
+	c.checkSliceCount(expected)
 }
 
 func TestCountOnManyNodesSendsNoMoreTasksThanRunAtOnce(t *testing.T) {

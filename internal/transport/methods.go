@@ -42,6 +42,8 @@ const (
 	ProcedureSearchPartition = 472
 	// ProcedureCountThroughTables needs cluster version 3.
 	ProcedureCountThroughTables = 462
+	// ProcedureAggregateTimeRange is a subquery of query/plan, from cluster version 3.
+	ProcedureAggregateTimeRange = 425
 )
 
 // Methods of query/forward, from cluster version 3. Earlier releases call the ID 490, and ignore its failure.

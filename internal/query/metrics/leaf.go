@@ -111,6 +111,9 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell) error {
 	if whole.sources = plan.ListSources(whole.listed); !l.dependsOnOrder {
 		l.base, whole.sources = deduplicate.SelectBase(whole.sources)
 	}
+	if isAggregated, err := l.aggregateInSubqueries(ctx, whole); isAggregated {
+		return err
+	}
 	base := l.base
 	group, groupContext := recovery.NewGroup(ctx)
 	group.Go(func() error { return l.aggregateBaseObjects(groupContext, whole.listed, base, scope) })

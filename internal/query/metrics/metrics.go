@@ -111,7 +111,9 @@ type Service struct {
 	// FingerprintsPerFetch is the number of fingerprints that cost as much to send to a worker as the heads of an object
 	// cost it to fetch. Tests lower it too.
 	FingerprintsPerFetch int64
-	metrics              serviceMetrics
+	// SubqueryEntries is the least number of compared entries that is worth a subquery. Tests lower it too.
+	SubqueryEntries int64
+	metrics         serviceMetrics
 }
 
 // NewService returns a service whose queries run on coordinator.
@@ -119,7 +121,7 @@ func NewService(coordinator *plan.Coordinator, config Config) *Service {
 	cellBytes := min(config.Memory.GetMaxBytes(memory.Aggregate)/(4*maxConcurrentCells), maxCellBytes)
 	return &Service{
 		coordinator: coordinator, config: config, CellBytes: cellBytes, MaxComparedObjects: defaultMaxComparedObjects,
-		FingerprintsPerFetch: defaultFingerprintsPerFetch, metrics: newServiceMetrics(config.Registerer),
+		FingerprintsPerFetch: defaultFingerprintsPerFetch, SubqueryEntries: defaultSubqueryEntries, metrics: newServiceMetrics(config.Registerer),
 	}
 }
 

@@ -31,7 +31,7 @@ func newServiceMetrics(registerer prometheus.Registerer) serviceMetrics {
 		}),
 		phaseDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "ringlog_querier_count_phase_seconds", Buckets: []float64{0.1, 0.3, 1, 3},
-			Help: "Durations of the phases of aggregations: base, table_begin, table_rows and comparison.",
+			Help: "Durations of the phases of aggregations: base, table_begin, table_rows, comparison and subqueries.",
 		}, []string{"phase"}),
 	}
 }

@@ -21,8 +21,8 @@ import (
 // Comparing those would pass each entry through the coordinator, and rebuild lines of all those objects. So each task
 // asks the tenant's tables which of its entries are copies, and the overlay takes one round trip.
 //
-// The comparison of cell.go has what the tables can never answer, such as the entries before their horizon. A failure
-// that passes selects it only for a small overlay: a costlier fallback would sustain the overload that caused it.
+// The comparison of cell.go has what the tables can never answer, such as the entries before their horizon. A transient
+// failure selects it only for a small overlay: a costlier fallback would sustain the overload that caused it.
 
 const (
 	// quickBeginTimeout is how long a count with a cheap comparison waits for a table.
@@ -124,11 +124,13 @@ func (l *leafQuery) compareOverlay(ctx context.Context, whole overlay) error {
 	return l.aggregateOverlay(ctx, whole)
 }
 
+func (s *Service) usesTables() bool { return s.config.UsesTables != nil && s.config.UsesTables() }
+
 // getTableRange returns the part of whole for which the tables may be asked. It is empty unless the tenant is large.
 // probed has the objects of the base that overlap the sources of whole.
 func (l *leafQuery) getTableRange(whole overlay, probed []plan.Source) model.TimeRange {
 	manifest := whole.listed.GetManifest()
-	if l.dependsOnOrder || manifest == nil || l.config.UsesTables == nil || !l.config.UsesTables() {
+	if l.dependsOnOrder || manifest == nil || !l.usesTables() {
 		return model.EmptyTimeRange
 	}
 	timeRange := whole.getOccupiedCell().TimeRange.Intersect(l.config.Tables.GetMaxTimeRange(manifest))
