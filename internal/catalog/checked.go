@@ -19,7 +19,8 @@ import (
 //
 // A writer may omit an entry because it has checked holders outside its inputs, and each merge of those keeps the entry or
 // relies on a later holder. That holder must not be an input of the first writer, which would remove the last copy (T32). By
-// I13, it could only be one that CommitChecks has checked since. A commit therefore requires each object that it removes to be
+// I13, it could only be one that a node of cluster version 2 has checked since, without a merge.
+// A commit therefore requires each object that it removes to be
 // listed with the IsChecked that its writer saw.
 
 // ListCheckedObjects returns the checked objects that overlap timeRange, except those in excluded.
@@ -85,31 +86,4 @@ func (m *Manifest) listUnprobedObjects(ctx context.Context, change Change, probe
 	}
 	objects, err := m.ListCheckedObjects(ctx, timeRange, nil)
 	return slices.DeleteFunc(objects, func(object Object) bool { return object.CheckedSince <= probedVersion }), err
-}
-
-// CommitChecks is Commit for a change that only sets IsChecked. objects are unchecked objects of the transaction's manifest,
-// and share no entry with each other or with its checked objects.
-func (t *Transaction) CommitChecks(ctx context.Context, objects []Object) (obsoleteKeys []string, err error) {
-	change := Change{Add: slices.SortedFunc(slices.Values(objects), compareObjects)}
-	change.Remove = slices.Clone(change.Add)
-	for index := range change.Add {
-		change.Add[index].IsChecked = true
-	}
-	base, err := t.refreshBase(ctx)
-	if err != nil {
-		return nil, err
-	}
-	_, err = base.update(ctx, func(current *Manifest, _ bool) (next *root, err error) {
-		added, unchecked, err := current.uncheckConflicts(ctx, change, t.Version())
-		if err != nil || len(unchecked) > 0 {
-			// The conflict may be an earlier attempt that has applied, and a listed object must never lose IsChecked.
-			return nil, cmp.Or(err, ErrSuperseded)
-		}
-		next, obsoleteKeys, err = current.applyChange(ctx, Change{Add: added, Remove: change.Remove})
-		return next, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return obsoleteKeys, nil
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -60,7 +62,7 @@ func (e entryTracker) startRecheck(object Object) (commit func() Object) {
 	transaction, hasCheckedCopy := e.beginWriter(nil)
 	return func() Object {
 		if !hasCheckedCopy || !e.hasEntry[object.ID] {
-			if _, err := transaction.CommitChecks(e.t.Context(), []Object{object}); !errors.Is(err, ErrSuperseded) {
+			if _, err := transaction.commitChecks(e.t.Context(), []Object{object}); !errors.Is(err, ErrSuperseded) {
 				require.NoError(e.t, err)
 			}
 		}
@@ -84,4 +86,32 @@ func TestT32MergesDoNotOmitEachOthersCopy(t *testing.T) {
 			t.Errorf("with the page limits %+v, none of the %d listed objects has the entry", limits, len(objects))
 		}
 	}
+}
+
+// commitChecks is how a node of cluster version 2 sets IsChecked without a merge.
+// objects are unchecked objects of the transaction's manifest,
+// and share no entry with each other or with its checked objects.
+func (t *Transaction) commitChecks(ctx context.Context, objects []Object) (obsoleteKeys []string, err error) {
+	change := Change{Add: slices.SortedFunc(slices.Values(objects), compareObjects)}
+	change.Remove = slices.Clone(change.Add)
+	for index := range change.Add {
+		change.Add[index].IsChecked = true
+	}
+	base, err := t.refreshBase(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_, err = base.update(ctx, func(current *Manifest, _ bool) (next *root, err error) {
+		added, unchecked, err := current.uncheckConflicts(ctx, change, t.Version())
+		if err != nil || len(unchecked) > 0 {
+			// The conflict may be an earlier attempt that has applied, and a listed object must never lose IsChecked.
+			return nil, cmp.Or(err, ErrSuperseded)
+		}
+		next, obsoleteKeys, err = current.applyChange(ctx, Change{Add: added, Remove: change.Remove})
+		return next, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return obsoleteKeys, nil
 }

@@ -21,7 +21,7 @@ func (s *Store) RecordPurge(ctx context.Context, tenant string, objects []Object
 	}
 	_, err = manifest.update(ctx, func(current *Manifest, _ bool) (next *root, err error) {
 		obsoleteKeys = nil
-		// The other fields come from current, since CommitChecks may have changed them.
+		// The other fields come from current, since a node of cluster version 2 may have changed them.
 		listed, err := current.ListObjects(ctx, GetTimeRange(objects))
 		listed = slices.DeleteFunc(listed, func(object Object) bool { return purged[object.ID] == nil })
 		if err != nil || len(listed) == 0 {

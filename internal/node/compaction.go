@@ -11,24 +11,18 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/placement"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/broadcast"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
-	"ringlog/internal/storage/publish"
 	"ringlog/internal/storage/table"
 	"ringlog/internal/transport"
+	"ringlog/internal/write/ingester"
 )
 
 // This file implements compactor.Cluster.
-
-const (
-	// builderLoadTimeout is how long a round waits for a node that might build one of its parts.
-	builderLoadTimeout = 300 * time.Millisecond
-	// candidatesTimeout is how long a probe waits for a node before it reads the bucket.
-	candidatesTimeout = 2 * time.Second
-)
 
 func (n *node) newCompactor(s *services) *compactor.Compactor {
 	return compactor.New(compactor.Config{
@@ -40,8 +34,12 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		ReadIrrevocableDeletions: s.readIrrevocableDeletions, ConfirmDamage: s.confirmDamageUnlessAlone,
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
 		GetTables:     func() *table.Service { return s.tables },
-		IsOwner:       s.isJobOwner, Cluster: s, Replicas: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
+		IsOwner:       s.isJobOwner, Cluster: s, ReadRecords: s.readOwnRecords, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
+}
+
+func (s *services) readOwnRecords(ctx context.Context, partition model.PartitionID, ids []model.ID) (replica.Fetched, error) {
+	return s.ingester.HandleFetch(ctx, ingester.FetchRequest{Partition: partition, IDs: ids})
 }
 
 // deletionRefreshTimeout is how long refreshDeletions waits for the bucket before it asks the replicas.
@@ -76,8 +74,6 @@ func (s *services) registerCompactorMethods(server *transport.Server) {
 		return struct{}{}, s.compactor.RunTask(ctx, task)
 	})
 	transport.HandleTyped(server, transport.MethodOffer, s.compactor.HandleOffer)
-	transport.HandleTyped(server, transport.MethodBuilderLoad, s.serveBuilderLoad)
-	transport.HandleTyped(server, transport.MethodFindCandidates, s.compactor.FindCandidates)
 	transport.HandleTyped(server, transport.MethodRunMergePart, s.compactor.RunMergePart)
 	transport.HandleTyped(server, transport.MethodListOwnedTenants, s.compactor.ListTenantsOfOwner)
 	transport.HandleTyped(server, transport.MethodConfirmDamage, func(ctx context.Context, key string) (struct{}, error) {
@@ -151,22 +147,6 @@ func (s *services) GetPlacementNode(tenant string, placementKey uint64) model.No
 		return workers.Nodes[workers.FindFirst(placementKey, func(int) bool { return true })].ID
 	}
 	return ""
-}
-
-func (s *services) HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
-	return callNode[publish.OfferResult](ctx, s, node, transport.MethodOffer, offer)
-}
-
-func (s *services) GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error) {
-	ctx, cancel := context.WithTimeout(ctx, builderLoadTimeout)
-	defer cancel()
-	return callNode[merge.BuilderLoad](ctx, s, node, transport.MethodBuilderLoad, struct{}{})
-}
-
-func (s *services) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, candidatesTimeout)
-	defer cancel()
-	return callNode[[]string](ctx, s, node, transport.MethodFindCandidates, request)
 }
 
 func (s *services) readCached(read block.Read) bool {

@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/ring"
-	"ringlog/internal/storage/merge"
 	"ringlog/internal/transport"
 	"ringlog/internal/version"
 	"ringlog/internal/wait"
@@ -103,15 +102,6 @@ func (s *services) updateBackpressure(ctx context.Context) error {
 		}, s.ingester.SampleLargeBacklogs())
 	}
 	return nil
-}
-
-// serveBuilderLoad reports no speed while the node is busy. It then gets a part only if the other builders have several each.
-func (s *services) serveBuilderLoad(ctx context.Context, request struct{}) (merge.BuilderLoad, error) {
-	load, err := s.compactor.GetBuilderLoad(ctx, request)
-	if s.loadMonitor.IsBusy() {
-		load.BytesPerSecond = 0
-	}
-	return load, err
 }
 
 func (s *services) registerLoadProbes(server *transport.Server) {

@@ -36,7 +36,7 @@ func (c tableCluster) GetOwner(tenant string) model.NodeID {
 }
 
 func (c tableCluster) ChooseTableNodes(tenant string, current []model.NodeID) (nodes, next []model.NodeID) {
-	if nodes, next = c.selector.ChooseTableNodes(tenant, current); len(nodes) == 0 || nodes[0] == "" {
+	if nodes, next = c.selector.ChooseTableNodes(tenant, current); len(nodes) == 0 {
 		return []model.NodeID{c.identity.ID}, nil
 	}
 	return nodes, next

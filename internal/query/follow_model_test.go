@@ -23,8 +23,8 @@ type followModel struct {
 	random *rand.Rand
 	// hasRetries adds failed attempts, resends, hedged records and pushes in several records.
 	hasRetries bool
-	// hasRounds publishes most records without a flush.
-	hasRounds bool
+	// hasSlices publishes most records without a flush.
+	hasSlices bool
 
 	nextNumber   int64
 	acknowledged [][]int64
@@ -92,7 +92,7 @@ func (m *followModel) changeCluster() {
 		index := m.random.IntN(len(m.hiddenRecords))
 		m.hiddenRecords[index]()
 		m.hiddenRecords = slices.Delete(m.hiddenRecords, index, index+1)
-	case choice < 13 && m.hasRounds:
+	case choice < 13 && m.hasSlices:
 		m.publishRecords(model.PartitionID(m.random.IntN(partitionCount)))
 	case choice < 14:
 		m.flushPartition(m.random.IntN(partitionCount), 300)

@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/slowtest"
+	"ringlog/internal/storage/table"
 )
 
 // manualClock is in Unix microseconds. It starts in the past, so that every object is newer than its entries.
@@ -34,6 +35,7 @@ func (c *manualClock) advance(duration time.Duration) int64 {
 
 // followTest reads a Follower step by step.
 type followTest struct {
+	tables *table.Service
 	*testCluster
 	clock    *manualClock
 	limits   tail.Limits

@@ -192,7 +192,6 @@ func (s *Server) prepareListing(target *replica.Replica, lock sync.Locker, reque
 	}
 	if request.IsIncremental {
 		response.RecordIDs, response.PeerRecordIDs = target.GetRecordIDs(), target.GetPeerRecordIDs()
-		target.ObserveTail(request.Tenant, request.KnownIDs)
 	}
 	return target.PrepareListing(request.Tenant, request.TimeRange), nil
 }

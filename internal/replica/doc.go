@@ -16,8 +16,7 @@
 //	   | publish     one replica adds the objects to their tenants' manifests
 //	State.Published  the IDs of the notices and their records; the peers learn them from summaries
 //
-// A large tenant's records normally skip the notice: a round reads them from the replicas, or one replica
-// publishes them as a slice.
+// A large tenant's records normally skip the notice: one replica publishes them as a slice.
 //
 // There is no leader and no order of records. Each step may run twice, on two replicas: that costs storage until
 // compaction, and never changes an answer.
@@ -34,8 +33,8 @@
 //	damage.go    when to read a damaged record again, and when to drop it
 //	abort.go     which damaged records were never acknowledged
 //	stop.go      what to flush before the node exits, and what its stop marker proves
-//	record_offer.go  which records to offer to a round
 //	slice.go     which records to publish as a slice
+//	level0_fallback.go  when a large tenant is flushed instead
 //	flush.go     which records to upload
 //	publish.go   which notices to publish
 //	state.go     when to save the State

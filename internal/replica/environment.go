@@ -33,10 +33,6 @@ type Environment interface {
 	Flush(id model.ID, records []*Record, done func(model.Level0Object, error))
 	// Publish adds objects to their tenants' manifests.
 	Publish(objects []model.Level0Object, done func(error))
-	// ExpeditePublication gives the running publications of objects, which are of large tenants, priority. It may have no effect.
-	ExpeditePublication(objects []model.Level0Object)
-	// PublishRecords adds records of one tenant to its manifest in the next round, which isUrgent starts early.
-	PublishRecords(records []*Record, isUrgent bool, done func(error))
 	// PublishSlice encodes records of one tenant on this node, and adds them to its manifest. Before done, it calls onUpload
 	// each time that it has uploaded their objects.
 	PublishSlice(records []*Record, onUpload func(), done func(error))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -52,12 +53,13 @@ type Summary struct {
 	Grants GrantSummary `cbor:",omitzero"`
 
 	Flush, Publish JobSummary
-	LargePublish   JobSummary `cbor:",omitzero"`
-	// FallbackTenants holds the large tenants whose records the sender wants flushed instead of offered.
+	// LargePublish is for replicas of cluster version 2.
+	LargePublish JobSummary `cbor:",omitzero"`
+	// FallbackTenants holds the large tenants whose records the sender leaves to flushes.
 	FallbackTenants []string `cbor:",omitempty"`
 	// FailingSliceTenants holds the large tenants whose slices the peers should not leave to the sender.
 	FailingSliceTenants []string `cbor:",omitempty" since:"3"`
-	// FlushTurn is as in largeTenants.
+	// FlushTurn orders the replicas by their last flushes of large tenants.
 	FlushTurn uint64 `cbor:",omitzero"`
 	// IsBusy is the result of Config.IsBusy.
 	IsBusy bool `cbor:",omitempty"`
@@ -120,17 +122,18 @@ func (r *Replica) sendSummaries(now time.Time) {
 		Records: slices.Clone(r.recordIDs), Damaged: slices.Clone(r.damagedIDs), Notices: slices.Clone(r.noticeIDs),
 		Covered: r.coveredIDs, Watermark: r.savedState.Watermark,
 		Flush: r.flusher.summarize(now), Publish: r.publisher.summarize(now), MayHaveLostRecords: r.mayHaveLostRecords(),
-		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn, IsBusy: r.isBusy,
+		FlushTurn: r.flushTurn, IsBusy: r.isBusy,
 	}
 	summary.Vote.Seen = r.savedState.Seen
 	failingTenants, slicedIDs := r.summarizeSlices(now)
-	summary.Flush.Running = summary.Flush.Running.Union(r.offeredIDs).Union(slicedIDs)
-	summary.FallbackTenants, summary.FailingSliceTenants = r.listFallbackTenants(), failingTenants
+	summary.Flush.Running = summary.Flush.Running.Union(slicedIDs)
+	summary.FallbackTenants, summary.FailingSliceTenants = slices.Sorted(maps.Keys(r.fallbackEnds)), failingTenants
 	summary.HasUnreadableRecords = r.mayHaveUnreadableRecords()
 	if now.Sub(r.saveErrorTime) < peerTimeout {
 		// On a full disk, the replica neither learns of new objects nor drops the notices of published ones.
-		summary.Publish.IsFailing, summary.LargePublish.IsFailing = true, true
+		summary.Publish.IsFailing = true
 	}
+	r.adaptSummaryToRounds(&summary)
 	for _, p := range r.peers {
 		summary := summary
 		summary.ReceiverPosition = p.readyPosition

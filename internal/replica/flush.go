@@ -58,7 +58,7 @@ func (r *Replica) advanceFlush(now time.Time) {
 	candidates := r.listFlushCandidates(now)
 	if !r.isStopping() {
 		_, slicedIDs := r.summarizeSlices(now)
-		candidates.available = candidates.available.Subtract(r.offeredIDs).Subtract(slicedIDs)
+		candidates.available = candidates.available.Subtract(slicedIDs)
 	}
 	if batch := r.selectFlushBatch(now, &candidates); batch != nil {
 		r.startFlush(now, batch)
@@ -134,7 +134,7 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 			return
 		}
 		if err != nil {
-			// A flush also fails if a round has released one of its records. Peers would take a failing replica's offered records too.
+			// A flush also fails if a slice has released one of its records.
 			finish(batch[0].isLarge && r.state.selectUnpublished(notice.Covers).Len() < len(batch))
 			return
 		}

@@ -117,7 +117,7 @@ func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], is
 	var waiting waitingRecordCounts
 	isDue := false
 	for record := range records {
-		if record.mayBeInTransit(precedingPeers) || r.awaitsOffer(record, now) {
+		if record.mayBeInTransit(precedingPeers) || isLarge && !r.hasFallback(record.Tenant, now) {
 			continue
 		}
 		isUrgent := r.isUrgent(record, candidates)
@@ -200,7 +200,7 @@ func (r *Replica) getFlushAge(isLarge bool) time.Duration {
 // requested or a fenced one. It saves a scan of all records at each event.
 func (r *Replica) mayHaveDueRecords(now time.Time, isLarge, hasRequest bool) bool {
 	if isLarge || len(r.smallQueue) == 0 {
-		return isLarge && len(r.largeQueue) > 0 && (!r.usesSlices() || r.hasAnyFallback(now))
+		return isLarge && r.hasAnyFallback(now)
 	}
 	isFull := r.flushBytes-r.largeFlushBytes >= r.getFlushBytes()
 	isOld := now.Sub(r.smallQueue[0].storeTime) >= r.config.Policy.FlushAge

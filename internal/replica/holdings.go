@@ -21,8 +21,6 @@ type Record struct {
 	// isLarge is set if the record is flushed with those of large tenants.
 	isLarge       bool
 	isPlaceholder bool
-	// hasUrgentOffer is set if the last offer of the record has asked for a round at once.
-	hasUrgentOffer bool
 }
 
 // GetAge returns the time since the replica stored the record. now is a result of Environment.Now.
@@ -60,7 +58,8 @@ type holdings struct {
 	// largeRecordCounts counts the records with isLarge by tenant. It has no zero.
 	largeRecordCounts map[string]int
 	// recordBytes and flushBytes are the sums of Size and of estimateFlushBytes.
-	recordBytes, flushBytes int64
+	// largeFlushBytes is the part of flushBytes that belongs to records with isLarge.
+	recordBytes, flushBytes, largeFlushBytes int64
 	// recordIDs and damagedIDs partition the keys of records. The last read of a damaged record failed: it is still
 	// listed, so that a query reads it elsewhere or fails, but it does not count as a copy.
 	recordIDs, damagedIDs model.IDSet

@@ -1,6 +1,6 @@
 package replica
 
-// AddLargeBacklogs adds the raw size of each large tenant's unpublished data to its element of backlogBytes.
+// AddLargeBacklogs adds the raw size of each large tenant's records to its element of backlogBytes.
 func (r *Replica) AddLargeBacklogs(backlogBytes map[string]int64) {
 	for tenant := range r.largeRecordCounts {
 		var rawBytes int64
@@ -10,12 +10,5 @@ func (r *Replica) AddLargeBacklogs(backlogBytes map[string]int64) {
 			}
 		}
 		backlogBytes[tenant] += rawBytes
-	}
-	for _, notice := range r.notices {
-		if notice.Object.ID.IsLargeTenantObject() {
-			for _, section := range notice.Object.Sections {
-				backlogBytes[section.Tenant] += section.RawBytes
-			}
-		}
 	}
 }

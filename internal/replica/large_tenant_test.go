@@ -21,7 +21,7 @@ func (p *testPartition) appendEverywhere(edit func(*Header)) {
 	}
 }
 
-func TestLargeTenantIsPublishedWithinSecondsAndWithoutSmallOnes(t *testing.T) {
+func TestLargeTenantWithoutSlicesIsFlushedWithinSecondsAndWithoutSmallOnes(t *testing.T) {
 	p := newTestPartition(t)
 	p.appendRecord(allRanks...)
 	for range 10 {
@@ -32,8 +32,7 @@ func TestLargeTenantIsPublishedWithinSecondsAndWithoutSmallOnes(t *testing.T) {
 	}
 	p.runFor(largeFlushAge + time.Second)
 	requireEqualSlices(t, "the flushing ranks", p.flushingRanks, 0)
-	requireEqualSlices(t, "the publishing ranks", p.publishingRanks, 0)
-	p.requireHoldings(allRanks, 1, 0)
+	p.requireHoldings(allRanks, 1, 1)
 
 	p.runFor(2 * testPolicy.FlushAge)
 	p.flushingRanks = nil
@@ -74,11 +73,7 @@ func checkSharedBacklog(t *testing.T, sequenceOffset uint64) {
 		})
 	}
 	p.runFor(20 * time.Second)
-	noticeCount := 0
-	if sequenceOffset == 0 {
-		noticeCount = len(p.flushingRanks)
-	}
-	p.requireHoldings(allRanks, 0, noticeCount)
+	p.requireHoldings(allRanks, 0, len(p.flushingRanks))
 	counts := make([]int, model.ReplicaCount)
 	for _, rank := range p.flushingRanks {
 		counts[rank]++
@@ -142,43 +137,14 @@ func TestReplicasTakeTurnsAtFullFlushesOfALargeTenant(t *testing.T) {
 	p.nodes[1].flusher.retryTime = p.now.Add(time.Hour)
 	appendFullBatches(4)
 	p.runFor(largeFlushAge)
-	p.requireHoldings(allRanks, 0, 0)
+	p.requireHoldings(allRanks, 0, len(p.flushingRanks))
 }
 
-// backloggedEnvironment finishes no publication.
-type backloggedEnvironment struct {
-	*testNode
-	startedIDs, expeditedIDs model.IDSet
-}
-
-func (e *backloggedEnvironment) Publish(objects []model.Level0Object, _ func(error)) {
-	for _, object := range objects {
-		e.startedIDs.Add(object.ID)
-	}
-}
-
-func (e *backloggedEnvironment) ExpeditePublication(objects []model.Level0Object) {
-	for _, object := range objects {
-		e.expeditedIDs.Add(object.ID)
-	}
-}
-
-func TestFencedOrRequestedNoticesPrecedeABacklog(t *testing.T) {
-	const noticeCount = maxLargePublications + 10
-	for name, makeUrgent := range map[string]func(*testPartition){
-		"fence":   func(p *testPartition) { p.nodes[0].SetFence(math.MaxUint32) },
-		"request": func(p *testPartition) { p.nodes[2].RequestPublish(func() {}) },
-	} {
-		p := newTestPartition(t)
-		environment := &backloggedEnvironment{testNode: p.nodes[0]}
-		p.nodes[0].environment, p.sequence = environment, model.LargeTenantSequence
-		for range noticeCount {
-			p.appendRecord(allRanks...)
-			p.runFor(largeFlushAge + time.Second)
-		}
-		requireEqualSlices(t, "the started and expedited objects", []int{environment.startedIDs.Len(), environment.expeditedIDs.Len()}, maxLargePublications, 0)
-		makeUrgent(p)
-		p.runFor(3 * expediteInterval)
-		requireEqualSlices(t, "those after a "+name, []int{environment.startedIDs.Len(), environment.expeditedIDs.Len()}, noticeCount, noticeCount)
+func TestSummariesSendEarlierReleasesToLevel0UntilSlicesAreActive(t *testing.T) {
+	p := newSlicingPartition(t)
+	for _, usesSlices := range []bool{false, true} {
+		p.nodes[0].config.UsesSlices = func() bool { return usesSlices }
+		p.runFor(2 * heartbeatInterval)
+		requireEqualSlices(t, "the fallback", []bool{slices.Contains(p.nodes[1].peers[0].summary.FallbackTenants, testTenant)}, !usesSlices)
 	}
 }

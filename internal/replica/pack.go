@@ -71,10 +71,10 @@ func (r *Replica) startPack(now time.Time, batch []*Notice) {
 			}
 		}
 	}
-	started.attempt = r.startPublishAttempt(&r.publisher, now, batch)
+	started.attempt = r.startPublishAttempt(now, batch)
 	r.config.Packer.Pack(started.request, func(packs []model.Level0Object, err error) {
 		if err != nil {
-			r.finishPublish(&r.publisher, started.attempt, batch, err)
+			r.finishPublish(started.attempt, batch, err)
 			return
 		}
 		for _, pack := range packs {
@@ -97,7 +97,7 @@ func (r *Replica) advancePack(now time.Time) {
 	if len(current.packIDs.Subtract(r.noticeIDs)) == 0 && !slices.ContainsFunc(r.peers, lacksPack) {
 		r.packing = nil
 		r.config.Packer.ReleasePacked(current.request, current.packIDs.Len(), func(err error) {
-			r.finishPublish(&r.publisher, current.attempt, current.request.Notices, err)
+			r.finishPublish(current.attempt, current.request.Notices, err)
 		})
 	} else if now.After(current.deadline) {
 		r.packing, r.isSummaryDue = nil, true

@@ -47,7 +47,7 @@ func (r *Replica) advancePackPublication(now time.Time, requested model.IDSet, h
 	if progress.hasYielded = hasDueFlushes && !progress.hasYielded; !progress.hasYielded {
 		// The last publication repeats a range that fails.
 		progress.nextTenant = endTenant
-		started := r.startPublishAttempt(&r.publisher, now, packs)
+		started := r.startPublishAttempt(now, packs)
 		r.config.Packer.CommitSections(objects, func(err error) {
 			r.publisher.finish(started, r.environment.Now(), err == nil)
 			r.isSummaryDue = true

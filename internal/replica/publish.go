@@ -45,7 +45,7 @@ func (r *Replica) RequestPublish(done func()) (cancel func()) {
 	return cancel
 }
 
-// advancePublish publishes the notices of small tenants when they are many, old, fenced or requested. Every replica
+// advancePublish publishes the notices when they are many, old, fenced or requested. Every replica
 // copies every notice, so publishing is the responsibility of the first-ranked replica that can reach the bucket.
 func (r *Replica) advancePublish(now time.Time) {
 	r.publisher.completeRequests(r.noticeIDs)
@@ -65,12 +65,12 @@ func (r *Replica) advancePublish(now time.Time) {
 		requested = requested.Union(publish.Requested)
 	}
 	if redundant := r.selectRedundantNotices(now); len(redundant) > 0 {
-		r.startPublish(&r.publisher, now, redundant)
+		r.startPublish(now, redundant)
 		return
 	}
 	batch := r.selectPublishBatch(now, requested)
 	if packs := r.advancePackPublication(now, requested, len(batch) > 0); len(packs) > 0 {
-		r.startPublish(&r.publisher, now, append(packs, batch...))
+		r.startPublish(now, append(packs, batch...))
 		return
 	}
 	if len(r.packPublication.ids) == 0 {
@@ -81,7 +81,7 @@ func (r *Replica) advancePublish(now time.Time) {
 	case r.canPack(now, batch, requested):
 		r.startPack(now, batch)
 	default:
-		r.startPublish(&r.publisher, now, batch)
+		r.startPublish(now, batch)
 	}
 }
 
@@ -94,10 +94,10 @@ func (r *Replica) isRedundant(notice *Notice) bool {
 		len(r.savedState.selectUnpublished(notice.Covers)) == 0
 }
 
-// selectRedundantNotices returns those of small tenants. They are due at once, before a pack or a forced publication takes their entries.
+// selectRedundantNotices returns those for which isRedundant holds. They are due at once, before a pack or a forced publication takes their entries.
 func (r *Replica) selectRedundantNotices(now time.Time) (redundant []*Notice) {
 	for _, notice := range r.notices {
-		if id := notice.Object.ID; r.isRedundant(notice.Notice) && !id.IsLargeTenantObject() && !r.state.isPublished(id) && !now.Before(notice.retryTime) {
+		if id := notice.Object.ID; r.isRedundant(notice.Notice) && !r.state.isPublished(id) && !now.Before(notice.retryTime) {
 			redundant = append(redundant, notice.Notice)
 		}
 	}
@@ -113,7 +113,7 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 	sectionCount, maxSectionCount := 0, cmp.Or(policy.PublishSections, math.MaxInt)
 	isDue := false
 	for _, notice := range r.notices {
-		if id := notice.Object.ID; id.IsLargeTenantObject() || id.IsPack() || r.state.isPublished(id) || now.Before(notice.retryTime) {
+		if id := notice.Object.ID; id.IsPack() || r.state.isPublished(id) || now.Before(notice.retryTime) {
 			continue
 		}
 		batch = append(batch, notice.Notice)
@@ -151,24 +151,24 @@ func collectNoticeIDs(notices []*Notice) (ids model.IDSet) {
 	return ids
 }
 
-func (r *Replica) startPublishAttempt(publisher *job, now time.Time, batch []*Notice) *attempt {
+func (r *Replica) startPublishAttempt(now time.Time, batch []*Notice) *attempt {
 	r.isSummaryDue = true
-	return publisher.start(collectNoticeIDs(batch), now.Add(publishTimeout))
+	return r.publisher.start(collectNoticeIDs(batch), now.Add(publishTimeout))
 }
 
-func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {
-	started := r.startPublishAttempt(publisher, now, batch)
+func (r *Replica) startPublish(now time.Time, batch []*Notice) {
+	started := r.startPublishAttempt(now, batch)
 	objects := ListNoticeObjects(batch)
 	for index, notice := range batch {
 		if r.isRedundant(notice) {
 			objects[index].Sections = nil
 		}
 	}
-	r.environment.Publish(objects, func(err error) { r.finishPublish(publisher, started, batch, err) })
+	r.environment.Publish(objects, func(err error) { r.finishPublish(started, batch, err) })
 }
 
 // finishPublish drops the notices of the published objects of batch. The attempt counts as failed if there are none.
-func (r *Replica) finishPublish(publisher *job, started *attempt, batch []*Notice, err error) {
+func (r *Replica) finishPublish(started *attempt, batch []*Notice, err error) {
 	now := r.environment.Now()
 	partial, isPartial := errors.AsType[*PartialPublishError](err)
 	var publishedIDs model.IDSet
@@ -182,7 +182,7 @@ func (r *Replica) finishPublish(publisher *job, started *attempt, batch []*Notic
 	if isPartial {
 		r.deferNotices(started.ids.Subtract(publishedIDs), now)
 	}
-	publisher.finish(started, now, len(publishedObjects) > 0)
+	r.publisher.finish(started, now, len(publishedObjects) > 0)
 	if len(publishedObjects) > 0 {
 		r.markPublished(publishedIDs, r.state.Watermark.includeObjects(publishedObjects, r.correctTime(now)))
 	}

@@ -15,10 +15,8 @@ type Policy struct {
 	FlushBytes int64
 	// FlushConcurrency is the number of flushes that may run at once. One alone leaves the CPU idle while it uploads.
 	FlushConcurrency int
-	// OfferAge, unless it is 0, is the age at which a large tenant's record is offered to a round instead of being flushed,
-	// or may join a slice.
-	// By then all replicas have it, and live tails have read it.
-	OfferAge time.Duration
+	// MinSliceAge is the age from which a large tenant's record may join a slice. By then all replicas have it, and live tails have read it.
+	MinSliceAge time.Duration
 	// PublishAge is the age of a notice, and PublishBytes the total size of the level-0 objects, at which they are
 	// published.
 	PublishAge   time.Duration
@@ -48,7 +46,7 @@ type Config struct {
 	HasUnreadableFiles bool
 	// IsBusy, if not nil, reports whether the node has more work than its peers, and should leave flushes to them.
 	IsBusy func() bool
-	// UsesSlices, if not nil, reports whether large tenants are published in slices instead of rounds. It never becomes false again.
+	// UsesSlices, if not nil, reports whether large tenants are published in slices instead of through level 0. It never becomes false again.
 	UsesSlices func() bool
 	Policy     Policy
 	// Packer is required by Policy.PackAge, and to publish the packs of peers.
@@ -100,11 +98,11 @@ type Replica struct {
 	catchUp
 	damageCheck
 	stopState
-	largeTenants
-	recordOffers
+	busyState
 	sliceJobs
-	// largePublisher publishes the level-0 objects of large tenants, and publisher all others.
-	flusher, publisher, largePublisher job
+	flusher, publisher job
+	// flushTurn is as in Summary.
+	flushTurn uint64
 	// noticeCount and largeNoticeCount count the flushes of small and of large tenants.
 	noticeCount, largeNoticeCount uint64
 	// packing is nil unless one waits for the replicas to store its packs. packingCount counts those that have started.
@@ -195,12 +193,10 @@ func (r *Replica) advance() {
 	r.advanceGrants(now)
 	r.advanceRepair(now)
 	r.advanceDamageCheck(now)
-	r.advanceOffers(now)
 	r.advanceSlices(now)
 	r.advanceFlush(now)
 	r.advancePack(now)
 	r.advancePublish(now)
-	r.advanceLargePublish(now)
 	r.saveState(now)
 	r.sendSummaries(now)
 }

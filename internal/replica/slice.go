@@ -14,10 +14,7 @@ import (
 // in its final form, and has it committed. It then marks the records as published, as it does those of a notice, so it drops nothing
 // that a manifest does not cover (I5). The peers help with a backlog. Two replicas that slice the same record only waste work.
 //
-// A line costs a third more if it passes through level 0, and counts must then compare it with its neighbors. So no overload, outage,
-// request or ring change sends it there; backpressure bounds the backlog. After a failed or an overdue slice, the records stay in the
-// WAL, the peers take over that tenant, and the replica probes with small slices. A tenant uses level 0 only if waiting cannot help or
-// risks the records: for a stop, for ErrNeedsLevel0, and if slices fail on a replica that has no peer or a faulty disk.
+// After a failed or an overdue slice, the records stay in the WAL, the peers take over that tenant, and the replica probes with small slices.
 
 const (
 	// maxSliceBytes is the Record.EstimateDecodedBytes of a full slice, which has about 32 MiB of lines. Larger slices compress 10% better,
@@ -42,18 +39,11 @@ type sliceJobs struct {
 	slicers map[string]*job
 	// sliceScanTime is the earliest time of the next search for due records.
 	sliceScanTime time.Time
+	// fallbackEnds holds the tenants that this replica has sent to level 0.
+	fallbackEnds map[string]time.Time
 }
 
 func (r *Replica) usesSlices() bool { return r.config.UsesSlices != nil && r.config.UsesSlices() }
-
-func (r *Replica) hasAnyFallback(now time.Time) bool {
-	for tenant := range r.largeRecordCounts {
-		if r.hasFallback(tenant, now) {
-			return true
-		}
-	}
-	return false
-}
 
 // summarizeSlices returns the tenants whose slices fail on this replica, and the records in the running slices of the others.
 func (r *Replica) summarizeSlices(now time.Time) (failingTenants []string, runningIDs model.IDSet) {
@@ -70,6 +60,7 @@ func (r *Replica) summarizeSlices(now time.Time) (failingTenants []string, runni
 
 // advanceSlices starts the slices that are full, old, requested or fenced.
 func (r *Replica) advanceSlices(now time.Time) {
+	maps.DeleteFunc(r.fallbackEnds, func(_ string, end time.Time) bool { return !now.Before(end) })
 	maps.DeleteFunc(r.slicers, func(tenant string, slicer *job) bool {
 		return len(slicer.attempts) == 0 && (!slicer.hasFailed() || len(r.tenantRecords[tenant]) == 0)
 	})
@@ -78,14 +69,11 @@ func (r *Replica) advanceSlices(now time.Time) {
 	}
 	r.sliceScanTime = now.Add(TickInterval / 2)
 	candidates := r.listFlushCandidates(now)
-	candidates.available = selectClass(candidates.available, true).Subtract(r.offeredIDs)
+	candidates.available = selectClass(candidates.available, true)
 	isConnected := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) })
 	for _, tenant := range slices.Sorted(maps.Keys(r.largeRecordCounts)) {
-		switch end := now.Add(fallbackTime); {
-		case r.isStopping():
-			r.startFallback(tenant, end, "the node stops")
-		case !isConnected && r.areSlicesFailing(now, tenant):
-			r.startFallback(tenant, end, "a slice has failed, and the replica has no peer")
+		if !isConnected && r.areSlicesFailing(now, tenant) {
+			r.startFallback(tenant, now.Add(fallbackTime), "a slice has failed, and the replica has no peer")
 		}
 		if !r.hasFallback(tenant, now) {
 			r.startDueSlices(now, tenant, &candidates)
@@ -164,7 +152,7 @@ func (r *Replica) iterateTenantRecords(tenant string, ids model.IDSet) iter.Seq[
 }
 
 // collectSlice returns the first of records if they reach maxBytes or one of them is due, or else nil. A record waits for its
-// timestamps as in collectDueRecords, and for Policy.OfferAge.
+// timestamps as in collectDueRecords, and for Policy.MinSliceAge.
 func (r *Replica) collectSlice(now time.Time, records iter.Seq[*Record], maxBytes int64, precedingPeers []*peer, candidates *flushCandidates,
 ) (batch []*Record) {
 	timeOfDay, clockErr := r.environment.GetTimeOfDay()
@@ -172,7 +160,7 @@ func (r *Replica) collectSlice(now time.Time, records iter.Seq[*Record], maxByte
 	isDue := false
 	for record := range records {
 		age, lead, isUrgent := now.Sub(record.storeTime), limitFutureLead(record.futureLead), r.isUrgent(record, candidates)
-		if record.mayBeInTransit(precedingPeers) || !isUrgent && age < r.config.Policy.OfferAge {
+		if record.mayBeInTransit(precedingPeers) || !isUrgent && age < r.config.Policy.MinSliceAge {
 			continue
 		}
 		if !isUrgent && clockErr == nil && record.waitsForTimestamps(now, timeOfDay) {
@@ -206,7 +194,10 @@ func (r *Replica) startSlice(now time.Time, slicer *job, batch []*Record) {
 		// The records that another replica is slicing are available again, in case that fails.
 		if published, isPartial := errors.AsType[*PublishedRecordsError](err); isPartial && !errors.Is(err, ErrNeedsLevel0) {
 			r.markRecordsPublished(batch, published.IDs)
-			slicer.finish(started, now, true)
+			backoff := slicer.backoff
+			if slicer.finish(started, now, true); len(published.IDs) == 0 {
+				slicer.backoff = backoff // The slice has not shown that this replica can publish again.
+			}
 			r.isSummaryDue = true
 			r.advance()
 			return

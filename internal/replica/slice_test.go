@@ -11,14 +11,21 @@ import (
 
 // newSlicingPartition returns a partition that has just stored one record of a large tenant.
 func newSlicingPartition(t testing.TB) *testPartition {
-	p := newOfferingPartition(t)
+	p := newTestPartition(t)
 	for _, node := range p.nodes {
-		node.config.UsesSlices = func() bool { return true }
+		node.config.UsesSlices, node.config.Policy.MinSliceAge = func() bool { return true }, time.Second
 	}
+	p.sequence = model.LargeTenantSequence
+	p.appendRecord(allRanks...)
 	return p
 }
 
-// requireSlices checks the rank of each slice so far, and that no replica has used a round or level 0.
+func (p *testPartition) requireNoFlush() {
+	p.t.Helper()
+	requireEqualSlices(p.t, "the flushing ranks", p.flushingRanks)
+}
+
+// requireSlices checks the rank of each slice so far, and that no replica has used level 0.
 func (p *testPartition) requireSlices(expectedRanks ...int) {
 	p.t.Helper()
 	var ranks []int
@@ -26,7 +33,7 @@ func (p *testPartition) requireSlices(expectedRanks ...int) {
 		ranks = append(ranks, started.rank)
 	}
 	requireEqualSlices(p.t, "the ranks of the slices", ranks, expectedRanks...)
-	p.requireOfferCounts(0, 0)
+	p.requireNoFlush()
 }
 
 func TestI5SlicedRecordsAreHeldUntilTheirCommit(t *testing.T) {
@@ -34,9 +41,13 @@ func TestI5SlicedRecordsAreHeldUntilTheirCommit(t *testing.T) {
 	p.runFor(3 * maxSliceAge)
 	p.requireSlices(0)
 	p.requireHoldings(allRanks, 1, 0)
+	previousMark := p.nodes[2].List(testTenant, model.AllTime).PublishMark
 	p.slices[0].done(nil)
 	p.runEvents()
 	p.requireHoldings(allRanks, 0, 0)
+	if listing := p.nodes[2].List(testTenant, model.AllTime); listing.PublishedThrough < testRange.Max || listing.PublishMark <= previousMark {
+		t.Errorf("the listing is %+v, expected it to require a newer manifest", listing)
+	}
 }
 
 // appendFullSlices adds records, so that the partition has sliceCount slices of one record.
@@ -102,7 +113,6 @@ func TestNextReplicaTakesOverASliceWithoutLevel0(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newSlicingPartition(t)
 			p.runFor(maxSliceAge + time.Second)
-			p.nodes[1].ObserveTail(testTenant, nil)
 			causeTakeover(p)
 			p.requireSlices(0, 1)
 			p.slices[1].done(nil)
@@ -124,7 +134,7 @@ func TestReplicasProbeWithOneSmallSliceDuringAnOutage(t *testing.T) {
 		p.appendRecord(allRanks...)
 		p.runFor(time.Second)
 	}
-	p.requireOfferCounts(0, 0)
+	p.requireNoFlush()
 	if limit := model.ReplicaCount * int(outageDuration/maxJobBackoff+3); len(p.slices) > limit {
 		t.Errorf("the replicas have started %d slices, expected at most %d", len(p.slices), limit)
 	}
@@ -133,8 +143,7 @@ func TestReplicasProbeWithOneSmallSliceDuringAnOutage(t *testing.T) {
 func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
 	for name, causeFallback := range map[string]func(p *testPartition){
 		"permanent failure": func(p *testPartition) { p.slices[0].done(fmt.Errorf("%w: injected", ErrNeedsLevel0)) },
-		"faulty disk":       func(p *testPartition) { p.slices[0].done(errInjected); p.nodes[0].FallBackToLevel0(true) },
-		"stop":              func(p *testPartition) { p.nodes[0].Stop() },
+		"faulty disk":       func(p *testPartition) { p.slices[0].done(errInjected); p.nodes[0].ReportDiskFault() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newSlicingPartition(t)
@@ -149,17 +158,14 @@ func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
 	}
 }
 
-func TestRequestAndFullDiskWaitForStalledSlices(t *testing.T) {
+func TestRequestWaitsForStalledSlices(t *testing.T) {
 	p := newSlicingPartition(t)
 	isDone := false
 	p.nodes[2].RequestFlush(func() { isDone = true })
 	p.runFor(time.Second)
 	p.slices[0].done(errInjected)
-	for range 2 * encodingTimeout / time.Second {
-		p.nodes[0].FallBackToLevel0(false)
-		p.runFor(time.Second)
-	}
-	p.requireOfferCounts(0, 0)
+	p.runFor(2 * encodingTimeout)
+	p.requireNoFlush()
 	p.slices[1].done(nil)
 	p.runEvents()
 	requireEqualSlices(t, "the completions", []bool{isDone}, true)
@@ -191,4 +197,56 @@ func BenchmarkSummaryWithABacklog(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestStopFlushesOnlyWhatSlicesDoNotPublishInTime(t *testing.T) {
+	for rank := range model.ReplicaCount {
+		for _, isCommitted := range []bool{false, true} {
+			p := newSlicingPartition(t)
+			p.nodes[rank].Stop()
+			p.runFor(time.Second)
+			if p.requireSlices(0); isCommitted {
+				p.slices[0].done(nil)
+			}
+			p.runFor(sliceStopTime)
+			if !p.nodes[rank].IsStopComplete() || (len(p.flushingRanks) == 0) != isCommitted {
+				t.Errorf("rank %d holds %d records after the flushes %v", rank, p.nodes[rank].CountUnflushedRecords(), p.flushingRanks)
+			}
+		}
+	}
+}
+
+func TestSlicesResumeAfterAFallback(t *testing.T) {
+	p := newSlicingPartition(t)
+	p.runFor(maxSliceAge + time.Second)
+	p.slices[0].done(ErrNeedsLevel0)
+	p.runFor(failureFallbackTime + 2*time.Second)
+	p.appendRecord(allRanks...)
+	p.runFor(maxSliceAge + time.Second)
+	requireEqualSlices(t, "the numbers of slices and flushes", []int{len(p.slices), len(p.flushingRanks)}, 2, 1)
+}
+
+func TestFlushOfRecordsThatASliceHasReleasedIsNoFailure(t *testing.T) {
+	p := newSlicingPartition(t)
+	p.runFor(maxSliceAge + time.Second)
+	node := p.nodes[0]
+	node.isBucketDown = true
+	node.flushHeldRecords(node.GetRecordIDs())
+	p.slices[0].done(nil)
+	p.runEvents()
+	if node.flusher.hasFailed() {
+		t.Error("the flusher counts as failing, expected no failure")
+	}
+}
+
+func TestSliceWithAFlushedRecordIsRepeatedWithoutIt(t *testing.T) {
+	p := newSlicingPartition(t)
+	flushed := model.NewIDSet(p.appendRecord(allRanks...).ID)
+	p.runFor(maxSliceAge + time.Second)
+	p.nodes[1].flushHeldRecords(flushed)
+	p.runFor(time.Second)
+	p.slices[0].done(errInjected)
+	p.runFor(time.Second)
+	requireEqualSlices(t, "the records of the second slice", p.slices[1].ids, p.slices[0].ids.Subtract(flushed)...)
+	requireEqualSlices(t, "its rank", []int{p.slices[1].rank}, 0)
 }

@@ -84,14 +84,12 @@ var (
 	MethodSaveAuditEntries = Method{ID: 833, Class: ClassControl} // none, none
 )
 
-// Methods of storage/compactor.
+// Methods of storage/compactor. Cluster version 2 also calls the IDs 614 and 615, and ignores their failure.
 var (
 	MethodRunCompactionTask = Method{ID: 610, Class: ClassBulk} // Task, none
 	MethodRunMergePart      = Method{ID: 611, Class: ClassBulk} // merge.Part, merge.Output
 	MethodListOwnedTenants  = Method{ID: 612, Class: ClassBulk} // model.NodeID, the tenants that it owns
-	MethodOffer             = Method{ID: 613, Class: ClassBulk} // publish.Offer, publish.OfferResult
-	MethodBuilderLoad       = Method{ID: 614, Class: ClassBulk} // none, merge.BuilderLoad
-	MethodFindCandidates    = Method{ID: 615, Class: ClassBulk} // merge.CandidateRequest, records
+	MethodOffer             = Method{ID: 613, Class: ClassBulk} // publish.Offer, publish.OfferResult; only cluster version 2 sends it
 )
 
 // Methods that check a node's ID, address and bucket, in ring/membership and node.

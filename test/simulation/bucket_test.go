@@ -112,7 +112,7 @@ func (w *world) applyWrite(sender *execution, operation bucket.Operation, key st
 	if key == markerPrefix+ring.Key {
 		w.readRing() // A fault may damage the ring before the next check reads it.
 	}
-	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot && w.policy.OfferAge > 0 {
+	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot && w.usesSlices {
 		w.runWithoutFaults(func() { w.markCommittedEntries(tenant) })
 	}
 	data := w.readObject(key)

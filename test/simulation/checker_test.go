@@ -333,8 +333,6 @@ func (w *world) checkDisjointness(tenant string, objects []catalog.Object) {
 		if object.IsChecked {
 			source, _ := w.openSection(object.Key(), object.Section) // The caller has just opened it.
 			sources = append(sources, source)
-		} else if object.PlacementKey != 0 && !object.IsSpare {
-			w.countEvent("a round's object is unchecked")
 		}
 	}
 	if len(sources) < 2 {

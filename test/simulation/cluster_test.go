@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"ringlog/internal/model"
@@ -11,7 +10,6 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
-	"ringlog/internal/storage/publish"
 	"ringlog/internal/transport"
 )
 
@@ -45,25 +43,8 @@ func (c storageCluster) GetPlacementNode(tenant string, placementKey uint64) mod
 	return ""
 }
 
-func (c storageCluster) HandleOffer(_ context.Context, id model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
-	return callStorage(c.node, id, offer, (*compactor.Compactor).HandleOffer)
-}
-
 func (c storageCluster) RunMergePart(_ context.Context, id model.NodeID, part merge.Part) (merge.Output, error) {
-	c.node.world.countEvent("a part of a round runs on a peer")
 	return callStorage(c.node, id, part, (*compactor.Compactor).RunMergePart)
-}
-
-func (c storageCluster) GetBuilderLoad(_ context.Context, id model.NodeID) (merge.BuilderLoad, error) {
-	member, _ := c.node.stored.Ring.GetNode(id)
-	return awaitNode(c.node.world, storageMessage, member.GetPeer(), func(target *node) merge.BuilderLoad {
-		load, _ := target.storage.GetBuilderLoad(context.Background(), struct{}{}) // It never fails.
-		return load
-	})
-}
-
-func (c storageCluster) FindCandidates(_ context.Context, id model.NodeID, request merge.CandidateRequest) ([]string, error) {
-	return callStorage(c.node, id, request, (*compactor.Compactor).FindCandidates)
 }
 
 func (c storageCluster) ListTenantsOfOwner(_ context.Context, id, owner model.NodeID) ([]string, error) {
@@ -77,21 +58,13 @@ func (c storageCluster) RunTask(_ context.Context, id model.NodeID, task compact
 	return err
 }
 
-func (c storageCluster) ListReplicas(partition model.PartitionID) []model.NodeID {
-	if c.node.stored.Ring == nil {
-		return nil
+func (n *node) readRecords(_ context.Context, partition model.PartitionID, ids []model.ID) (fetched replica.Fetched, _ error) {
+	if payload := n.world.scriptedRecords[ids[0]]; payload != nil {
+		fetched.Records = []replica.FetchedRecord{{Header: replica.Header{ID: ids[0]}, Payload: payload}}
+	} else if held := n.getReplica(partition); held != nil {
+		fetched = held.fetchHeld(ids...)
 	}
-	members, _ := c.node.stored.Ring.GetPartition(partition)
-	first := c.node.world.random.IntN(model.ReplicaCount)
-	return slices.Concat(members.Replicas[first:], members.Replicas[:first])
-}
-
-func (c storageCluster) FetchRecords(_ context.Context, nodes []model.NodeID, partition model.PartitionID, ids []model.ID) (replica.Fetched, error) {
-	member, _ := c.node.stored.Ring.GetNode(nodes[0])
-	ids = slices.Clone(ids) // The request may arrive after its timeout.
-	return awaitNode(c.node.world, readMessage, member.GetPeer(), func(target *node) replica.Fetched {
-		return target.getReplica(partition).fetchHeld(ids...)
-	})
+	return fetched, nil
 }
 
 // DropNotices does nothing, as if all its messages were lost.

@@ -9,21 +9,19 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/model"
 	"ringlog/internal/storage/compactor"
-	"ringlog/internal/storage/publish"
 )
 
-// Two round owners publish copies of the same entries beside two compactors. Any bucket request may pause before or after it
+// Two flushers publish copies of the same entries beside two compactors. Any bucket request may pause before or after it
 // applies, for long enough that the other writers commit several times.
-func TestConcurrentOwnersAndCompactorsKeepEveryEntry(t *testing.T) {
-	const roundCount, compactionCount = 6, 6
+func TestConcurrentFlushersAndCompactorsKeepEveryEntry(t *testing.T) {
+	const sliceCount, compactionCount = 6, 6
 	for seed := range max(*seedCount/10, 1) {
 		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSeededTrap(t, *firstSeed+seed, 3, func(*world) {})
+			s := newSeededTrap(t, *firstSeed+seed, 3, func(w *world) { w.usesSlices = true })
 			s.unhealthyRate = 1
-			offers := s.flushOverlappingOffers(roundCount)
+			jobs := s.newOverlappingSlices(sliceCount)
 			pause := func() {
 				if s.drawChance(0.06) {
 					s.sleep(s.drawDuration(0, drawElement(s.random, 2*time.Second, 15*time.Second)))
@@ -37,7 +35,7 @@ func TestConcurrentOwnersAndCompactorsKeepEveryEntry(t *testing.T) {
 				return apply()
 			}
 			runningCount := 0
-			// A job may exhaust its attempts. The final publication and the checker find what it has left.
+			// A compaction may exhaust its attempts. The final one and the checker find what it has left.
 			startJobs := func(host, count int, job func(storage *compactor.Compactor, index int)) {
 				runningCount++
 				s.startTask(s.nodes[host].process, func() {
@@ -48,9 +46,11 @@ func TestConcurrentOwnersAndCompactorsKeepEveryEntry(t *testing.T) {
 					runningCount--
 				})
 			}
-			for owner, host := range []int{s.a, s.b} {
-				startJobs(host, roundCount, func(storage *compactor.Compactor, index int) {
-					_, _ = storage.HandleOffer(context.Background(), offers[owner][index])
+			for flusher, host := range []int{s.a, s.b} {
+				startJobs(host, sliceCount, func(storage *compactor.Compactor, index int) {
+					for jobs[flusher][index](storage) != nil {
+						s.sleep(time.Second)
+					}
 				})
 			}
 			for _, host := range []int{s.b, s.c} {
@@ -69,9 +69,9 @@ func TestConcurrentOwnersAndCompactorsKeepEveryEntry(t *testing.T) {
 	}
 }
 
-// flushOverlappingOffers returns count offers for each of two owners. Two offers with the same index share one entry, and
+// newOverlappingSlices returns count jobs for each of two flushers. Two slices with the same index share one entry, and
 // the time ranges of all overlap.
-func (s *trap) flushOverlappingOffers(count int) (offers [2][]publish.Offer) {
+func (s *trap) newOverlappingSlices(count int) (jobs [2][]func(*compactor.Compactor) error) {
 	var entries []*entry
 	for range 3 * count {
 		entries = append(entries, s.addEntry("a"))
@@ -79,9 +79,9 @@ func (s *trap) flushOverlappingOffers(count int) (offers [2][]publish.Offer) {
 	}
 	s.random.Shuffle(len(entries), func(a, b int) { entries[a], entries[b] = entries[b], entries[a] })
 	for triple := range slices.Chunk(entries, 3) {
-		for owner := range offers {
-			offers[owner] = append(offers[owner], publish.Offer{Objects: []model.Level0Object{s.flushSection(triple[owner], triple[2])}})
+		for flusher := range jobs {
+			jobs[flusher] = append(jobs[flusher], s.newSliceJob(triple[flusher], triple[2]))
 		}
 	}
-	return offers
+	return jobs
 }

@@ -48,11 +48,11 @@ func (s *trap) requireUnpurgedCount(deletions model.Deletions, expected int) {
 
 // A paused owner commits e after its deletion has ended.
 func TestT15LateCommitIsNotPurged(t *testing.T) {
-	s := newRoundTrap(t)
+	s := newScriptedTrap(t)
 	first := s.addEntry("a")
 	e, deletions := s.addDeletedEntry()
-	s.startRound(s.b, first, s.addEntry("a"))()
-	waitForOwner := s.startRound(s.a, e, s.addEntry("a"))
+	s.startSlice(s.b, first, s.addEntry("a"))()
+	waitForOwner := s.startSlice(s.a, e, s.addEntry("a"))
 	resume := s.pauseAfterUpload(s.a)
 	s.requireUnpurgedCount(deletions, 1)
 	s.startPurge(s.b, e, deletions)()
@@ -68,12 +68,12 @@ func TestT15LateCommitIsNotPurged(t *testing.T) {
 
 // A paused purge commits an object that it built before a second deletion.
 func TestT15PurgeRecordsOnlyItsOwnDeletions(t *testing.T) {
-	s := newRoundTrap(t)
+	s := newScriptedTrap(t)
 	kept := s.addEntry("a")
 	first, earlier := s.addDeletedEntry()
 	second, later := s.addDeletedEntry()
 	later = slices.Concat(earlier, later)
-	s.startRound(s.b, kept, first, second, s.addEntry("a"))()
+	s.startSlice(s.b, kept, first, second, s.addEntry("a"))()
 	waitForPurge := s.startPurge(s.a, first, earlier)
 	s.pauseAfterUpload(s.a)()
 	waitForPurge()
@@ -86,10 +86,10 @@ func TestT15PurgeRecordsOnlyItsOwnDeletions(t *testing.T) {
 
 // A paused compaction has merged e before its deletion.
 func TestT15PausedCompactionDoesNotRestoreAnEntry(t *testing.T) {
-	s := newRoundTrap(t)
+	s := newScriptedTrap(t)
 	e, deletions := s.addDeletedEntry()
-	s.startRound(s.b, e, s.addEntry("a"))()
-	s.startRound(s.b, s.addEntry("a"))()
+	s.startSlice(s.b, e, s.addEntry("a"))()
+	s.startSlice(s.b, s.addEntry("a"))()
 	waitForCompaction := s.startCompaction(s.a)
 	resume := s.pauseAfterUpload(s.a)
 	s.startPurge(s.b, e, deletions)()
@@ -122,7 +122,7 @@ func (f *faultInjector) startDeletions() (checkErased func()) {
 	})
 	return func() {
 		n := f.getServingNodes()[0]
-		// A round of many small parts can take longer than storageTimeout without any fault.
+		// A commit of slices can take longer than storageTimeout without any fault.
 		f.extraStorageTimeout = time.Minute
 		f.checkError(f.runTask(n.process, time.Minute, func() error { return erase(n, job) }))
 		f.checkPublished()

@@ -16,7 +16,7 @@ import (
 
 // newExpiryTrap returns a cluster with one entry of expiringTenant, in which A exchanges no summaries.
 func newExpiryTrap(t *testing.T) *trap {
-	s := newRoundTrap(t)
+	s := newScriptedTrap(t)
 	s.writeExpiringEntry()
 	s.runFor(2 * time.Second)
 	s.isolateSummaries(s.a)

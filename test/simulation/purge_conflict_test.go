@@ -11,9 +11,9 @@ import (
 
 // The test closes the epoch after each of the first 2 * catalog.MaxAttempts uploads, as the passes of other erasures do.
 func TestPurgeSucceedsAfterRepeatedConflicts(t *testing.T) {
-	s := newRoundTrap(t)
+	s := newScriptedTrap(t)
 	e, deletions := s.addDeletedEntry()
-	s.startRound(s.b, e, s.addEntry("a"))()
+	s.startSlice(s.b, e, s.addEntry("a"))()
 	fenceCount := 0
 	s.interceptBucket = func(ctx context.Context, operation bucket.Operation, key string, apply func() error) error {
 		err := apply()

@@ -35,7 +35,7 @@ func (s *trap) requireAnswer(c *client, tenant string) {
 func TestReceiptsLetAFirstQueryAnswerWithoutTheBucket(t *testing.T) {
 	for _, largeRecordRate := range []float64{0, 1} {
 		s := newConfiguredTrap(t, 3, func(w *world) {
-			w.hasReceipts, w.largeRecordRate, w.policy.OfferAge = true, largeRecordRate, 500*time.Millisecond
+			w.hasReceipts, w.usesSlices, w.largeRecordRate, w.policy.MinSliceAge = true, true, largeRecordRate, 500*time.Millisecond
 		})
 		for range 8 { // The manifest then has pages.
 			s.publishEntry()

@@ -257,19 +257,6 @@ func (r *nodeReplica) Publish(objects []model.Level0Object, done func(error)) {
 	r.node.startStorageJob(func() { done(r.node.storage.Publish(context.Background(), objects)) })
 }
 
-func (r *nodeReplica) ExpeditePublication(objects []model.Level0Object) {
-	r.node.world.startTask(r.node.process, func() { _ = r.node.storage.ExpeditePublication(context.Background(), objects) }) // The replica repeats it.
-}
-
-func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
-	r.node.world.publicationCount++
-	r.node.startStorageJob(func() {
-		err := r.node.storage.PublishRecords(context.Background(), r.members.ID, records, isUrgent)
-		r.node.world.countEvent(map[bool]string{true: "a round publishes records", false: "an offer of records fails"}[err == nil])
-		done(err)
-	})
-}
-
 func (r *nodeReplica) ListUnpublished(done func([]model.Level0Object, error)) {
 	r.node.world.startTask(r.node.process, func() { done(r.node.storage.ListUnpublished(context.Background(), r.members.ID)) })
 }

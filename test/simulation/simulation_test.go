@@ -46,10 +46,10 @@ var expectedEvents = []string{
 	"a push succeeds", "a query succeeds", "a query replans", "a merge drops a copy", "queries share a manifest read",
 	"retention has removed an entry", "a stopped node's disk is discarded", "the controller publishes for stopped replicas",
 	"a start refuses a running node's ID", "a superseded process stops", "a start refuses another node's disk",
-	"a part of a round runs on a peer", "a manifest has several checked objects", "a round's object is unchecked",
+	"a manifest has several checked objects",
 	spareObjectEvent,
 	"the controller restores the ring", "an operator rebuilds the ring", "an operator declares a quorum lost",
-	"a round publishes records", "an offer of records fails",
+	sliceEvent, failedSliceEvent,
 	"a replica that is in sync acts alone", "an upgrade is finalized",
 	"a manifest or ledger is rolled back", "an operator rebuilds a manifest or ledger",
 }
@@ -65,7 +65,6 @@ func (w *world) drawSettings() settings {
 		},
 		deadTimeout: w.drawDuration(5*time.Second, 30*time.Second), compactionInterval: w.drawDuration(100*time.Millisecond, 5*time.Second),
 		deletionDelay: w.drawDuration(time.Nanosecond, 3*time.Second), retention: w.drawDuration(10*time.Second, 2*time.Minute),
-		roundInterval: w.drawDuration(500*time.Millisecond, 4*time.Second), roundPartBytes: 50 << w.random.IntN(5),
 		largeRecordRate: drawElement(w.random, 0, 0.5, 0.5, 1), irregularTimestampRate: 0.1, unhealthyRate: 0.3,
 	}
 }
@@ -91,7 +90,8 @@ func runConfiguredSeed(seed uint64, configure func(*world), workloads ...func(*f
 	}()
 	w.settings = w.drawSettings()
 	if !slices.Contains(regressionSeeds, seed) {
-		w.policy.OfferAge = time.Duration(seed%3) * 500 * time.Millisecond
+		// The other seeds publish large tenants as a cluster does before finalize-upgrade.
+		w.usesSlices, w.policy.MinSliceAge = seed%3 > 0, time.Duration(seed%3)*500*time.Millisecond
 		w.hasReceipts = true
 	}
 	configure(w)

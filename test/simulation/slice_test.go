@@ -37,8 +37,8 @@ func (n *node) startTables() *table.Service {
 		IsResponsive: func(peer model.Peer) bool { return cluster.IsReachable(peer.ID) },
 	}
 	tables := table.New(table.Config{
-		NodeID: n.member.ID,
-		Store:  n.catalog.Store, Cluster: cluster, CommitChange: n.storage.CommitSlices, MaxBytes: 1 << 30, Horizon: w.tableHorizon, Logger: discardingLogger,
+		NodeID: n.member.ID, ReservationTimeout: w.reservationTimeout,
+		Store: n.catalog.Store, Cluster: cluster, CommitChange: n.storage.CommitSlices, MaxBytes: 1 << 30, Horizon: w.tableHorizon, Logger: discardingLogger,
 	})
 	w.repeatTask(n.process, table.MaintenanceInterval, func() { tables.Maintain(context.Background()) })
 	w.repeatTask(n.process, 3*time.Second, func() { tables.PreloadTables(context.Background()) })
@@ -100,7 +100,7 @@ func (r *nodeReplica) PublishSlice(records []*replica.Record, onUpload func(), d
 }
 
 func configureSlices(w *world) {
-	w.usesSlices, w.policy.OfferAge = true, 500*time.Millisecond
+	w.usesSlices, w.policy.MinSliceAge = true, 500*time.Millisecond
 	w.largeRecordRate, w.tableHorizon = drawElement(w.random, 0.5, 1, 1), drawElement(w.random, 5*time.Second, time.Minute, time.Hour)
 }
 
@@ -136,9 +136,11 @@ func TestRandomFaultsWithSlices(t *testing.T) {
 }
 
 func newSliceTrap(t *testing.T) *trap {
-	return newConfiguredTrap(t, 3, func(w *world) {
-		w.usesSlices, w.policy.OfferAge, w.largeRecordRate, w.deletionDelay = true, time.Second, 1, time.Hour
-	})
+	return newConfiguredTrap(t, 3, configureSliceTrap)
+}
+
+func configureSliceTrap(w *world) {
+	w.usesSlices, w.policy.MinSliceAge, w.largeRecordRate, w.deletionDelay = true, time.Second, 1, time.Hour
 }
 
 func (s *trap) requireNoLevel0Object() {

@@ -91,7 +91,7 @@ func (n *node) newStorage() *compactor.Compactor {
 	return compactor.New(compactor.Config{
 		Store: n.catalog.Store, NodeID: n.member.ID, IsOwner: func(string) bool { return true }, Logger: slog.New(omissionCounter{w}),
 		CompactionInterval: w.compactionInterval, DeletionDelay: w.deletionDelay, ReadConfirmedTime: n.clock.ConfirmTime,
-		Cluster: storageCluster{n}, Replicas: storageCluster{n}, RoundInterval: w.roundInterval, RoundPartBytes: w.roundPartBytes,
+		Cluster: storageCluster{n}, ReadRecords: n.readRecords,
 		GetTables:         func() *table.Service { return n.tables },
 		PackedTenantBytes: packedTenantBytes, ReadIrrevocableDeletions: w.readIrrevocableDeletions,
 		RecordCutoff:  w.recordCutoff,

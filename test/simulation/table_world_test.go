@@ -67,7 +67,7 @@ type tableNode struct {
 
 type tableWorld struct {
 	*world
-	horizon, maxEncodingTime, reservationTimeout time.Duration
+	horizon, maxEncodingTime time.Duration
 	// forgettingRate is the share of the commits in which the root forgets the earlier records of their partitions.
 	forgettingRate float64
 	maxTableBytes  int64
@@ -282,10 +282,12 @@ func (n *tableNode) writeSlice(ctx context.Context, slice *table.Slice, copies [
 	}
 	w.logEvent("host %d claims %v: entries %v have the kinds %v", n.process.host, slice.Source, copies, kinds)
 	w.sleep(w.drawDuration(0, drawElement(w.random, 100*time.Millisecond, time.Second, time.Second, w.maxEncodingTime)))
-	for _, kind := range []table.Kind{table.KindNew, table.KindCopy, table.KindUnchecked} {
+	// No object spans midnight, which is the epoch.
+	for run := range 2 * table.KindCommitted {
+		kind, isBeforeEpoch := run/2, run%2 == 0
 		var selected []tableCopy
 		for index, stored := range copies {
-			if kinds[index] == kind {
+			if kinds[index] == kind && (w.timestamps[stored.index] < 0) == isBeforeEpoch {
 				selected = append(selected, stored)
 			}
 		}

@@ -42,14 +42,12 @@ type deployment struct {
 type settings struct {
 	policy                                                    replica.Policy
 	deadTimeout, compactionInterval, deletionDelay, retention time.Duration
-	roundInterval                                             time.Duration
-	roundPartBytes                                            int64
 	irregularTimestampRate, unhealthyRate                     float64
 	// largeRecordRate is the probability that a record counts as that of a large tenant.
 	largeRecordRate float64
 	// usesSlices publishes those records in slices, whose tables have tableHorizon.
-	usesSlices   bool
-	tableHorizon time.Duration
+	usesSlices                       bool
+	tableHorizon, reservationTimeout time.Duration
 	// hasReceipts gives each catalog its Peers. Without it, all queries take the path of those that are not recent.
 	hasReceipts bool
 	// checksUsage gives the lines very unequal sizes.
@@ -58,6 +56,8 @@ type settings struct {
 
 // world is one simulated cluster.
 type world struct {
+	// scriptedRecords holds the payloads of slices that a test publishes without a replica.
+	scriptedRecords map[model.ID][]byte
 	scheduler
 	network
 	objectStore
@@ -97,7 +97,7 @@ func newWorld(seed uint64) *world {
 		},
 		settings: settings{
 			policy:      replica.Policy{FlushAge: time.Hour, FlushBytes: 1 << 20, PublishAge: time.Hour, PublishBytes: 1 << 20},
-			deadTimeout: time.Hour, roundInterval: time.Second,
+			deadTimeout: time.Hour,
 		},
 	}
 	w.objectStore = w.newObjectStore()

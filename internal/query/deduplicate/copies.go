@@ -95,22 +95,6 @@ func DescribeMarkedRows(rows *block.Rows, marks []bool, visit func(row uint32, d
 	return nil
 }
 
-// AppendDigestTableCopies appends the selected rows without reading their lines. table has their digest rows, from the first
-// selected one on. If one of those is invalid, it returns copies unchanged, and false.
-func AppendDigestTableCopies(copies []Copy, rows *block.Rows, table []byte) ([]Copy, bool) {
-	extended, hasher, from := copies, keyHasher{rows: rows}, rows.Spans[0].From
-	for _, span := range rows.Spans {
-		for row := span.From; row < span.To; row++ {
-			digest, isValid := probe.ParseDigestRow(table[(row-from)*probe.DigestRowBytes:], rows.Timestamps[row])
-			if !isValid {
-				return copies, false
-			}
-			extended = append(extended, describeRow(rows, hasher.hashKey(span.Stream), row, digest))
-		}
-	}
-	return extended, true
-}
-
 // copyFields is the number of the integer fields of a Copy.
 const copyFields = 6
 

@@ -5,20 +5,14 @@ import (
 	"context"
 
 	"ringlog/internal/block"
-	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
 	"ringlog/internal/query/deduplicate"
-	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/worker"
-	"ringlog/internal/storage/probe"
 )
 
 // probeTask is a run of probeProcedure.
 type probeTask struct {
 	resultBuilder
-	cache *diskcache.Cache
-	// table is a buffer for rows of a digest table.
-	table []byte
 }
 
 func (p *probeTask) probeSections(ctx context.Context) error {
@@ -28,10 +22,7 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 	}
 	set := list.BuildSet()
 	var refs []block.Ref
-	// firstEntries holds, for each of refs, the number of the entries before it in its object.
-	var firstEntries []int64
 	err = p.task.VisitIndexes(ctx, func(*block.Index) bool { return false }, func(position int, index *block.Index) error {
-		var entryCount int64
 		var selected []block.Info
 		objectKey, blocks := p.task.Sections[position].Key, index.GetBlocks()
 		for blockIndex := range blocks {
@@ -39,9 +30,7 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 			if p.parameters.Cell.OverlapsKeys(info.FirstKey, info.LastKey) && deduplicate.OverlapsBlock(set, info) &&
 				!p.isOutsideShard(block.Ref{Object: objectKey, Info: info}) {
 				selected = append(selected, *info)
-				firstEntries = append(firstEntries, entryCount)
 			}
-			entryCount += info.EntryCount
 		}
 		worker.ShortenKeys(index, selected)
 		for blockIndex := range selected {
@@ -68,23 +57,10 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 			return err
 		}
 		p.addOrigins(rows)
-		if len(rows.Spans) > 0 && !p.addCachedCopies(rows, refs[rows.Block].Object, firstEntries[rows.Block]) {
+		if len(rows.Spans) > 0 {
 			err = p.addCopies(rows)
 		}
 		p.updateMiddleKey(rows)
 		return cmp.Or(err, p.checkSize(), p.task.Checkpoint(ctx))
 	})
-}
-
-// addCachedCopies is addCopies from the digest table of object. It reports whether the cache had all rows intact.
-func (p *probeTask) addCachedCopies(rows *block.Rows, object string, firstEntry int64) bool {
-	from, to := rows.Spans[0].From, rows.Spans[len(rows.Spans)-1].To
-	p.table = frame.Resize(p.table, int(to-from)*probe.DigestRowBytes)
-	requested := diskcache.Range{Offset: (firstEntry + int64(from)) * probe.DigestRowBytes, Data: p.table}
-	if missing := p.cache.Read(probe.GetDigestTableKey(object), []diskcache.Range{requested}); len(missing) > 0 {
-		return false
-	}
-	var isValid bool
-	p.copies, isValid = deduplicate.AppendDigestTableCopies(p.copies, rows, p.table)
-	return isValid
 }

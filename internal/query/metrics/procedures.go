@@ -132,7 +132,7 @@ func RegisterProcedures(w *worker.Worker, config Config) {
 		return runTableTask(ctx, task, parameters, config)
 	})
 	worker.Handle(w, probeProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
-		p := &probeTask{resultBuilder: resultBuilder{task: task, parameters: parameters, blockOrigins: blockOrigins}, cache: config.DiskCache}
+		p := &probeTask{resultBuilder: resultBuilder{task: task, parameters: parameters, blockOrigins: blockOrigins}}
 		return p.buildResult(p.probeSections(ctx))
 	})
 }

@@ -69,7 +69,7 @@ func (s *Selector) isOutlier(node ring.Node) bool {
 	return s.IsOutlier != nil && s.IsOutlier(node.GetPeer())
 }
 
-// ListOwners returns the tenant's owner and then its successors, at most count nodes. There are none before the first ring.
+// ListOwners returns the tenant's owner and then its successors, at most count nodes. There are none if no node is active.
 func (s *Selector) ListOwners(tenant string, count int) (owners []model.Peer) {
 	current := s.GetRing()
 	if current == nil {
@@ -125,6 +125,9 @@ func (s *Selector) ChooseTableNodes(tenant string, current []model.NodeID) (node
 	}
 	// The key differs for each number of ranges, so that a node seldom holds two tables during a handover.
 	candidates := members.GetFirstOwners("table/"+strconv.Itoa(len(next))+"/"+tenant, candidateCount+2*len(next))
+	if len(candidates) == 0 {
+		return nil, nil
+	}
 	for _, candidate := range candidates {
 		s.isReplaced(candidate) // This starts the delay of a silent candidate before it is needed.
 	}

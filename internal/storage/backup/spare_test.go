@@ -1,34 +1,42 @@
 package backup
 
 import (
+	"context"
 	"testing"
-	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/require"
 	"ringlog/internal/storage/compactor"
-	"ringlog/internal/storage/flush"
+	"ringlog/internal/storage/table"
+	"ringlog/internal/storage/table/tabletest"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/version"
 )
 
 func TestRestoredBackupHasTheSpareObjectsOfRootsAndPages(t *testing.T) {
 	ctx, f := t.Context(), newFixture(t)
-	writer := compactor.New(compactor.Config{RoundInterval: time.Microsecond, Store: catalog.NewStore(catalog.Config{
+	store := catalog.NewStore(catalog.Config{
 		Bucket: f.source, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 2, Children: 2},
 		IsFeatureActive: func(version.Feature) bool { return true },
-	})})
+	})
+	key := model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: "a"}})
+	payload := block.AppendRecord(nil, []model.Run{{Key: key, Entries: []model.Entry{{Timestamp: 1, Line: []byte("resent")}}}})
+	var tables *table.Service
+	writer := compactor.New(compactor.Config{
+		Store: store, GetTables: func() *table.Service { return tables },
+		ReadRecords: func(_ context.Context, _ model.PartitionID, ids []model.ID) (replica.Fetched, error) {
+			return replica.Fetched{Records: []replica.FetchedRecord{{Header: replica.Header{ID: ids[0]}, Payload: payload}}}, nil
+		},
+	})
+	tables = tabletest.NewService(store, table.DefaultHorizon, writer.CommitSlices)
 	const attemptCount = 4
-	records := []flush.TenantRecords{{Tenant: "large", Read: func() ([][]byte, error) {
-		key := model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: "a"}})
-		return [][]byte{block.AppendRecord(nil, []model.Run{{Key: key, Entries: []model.Entry{{Timestamp: 1, Line: []byte("resent")}}}})}, nil
-	}}}
 	for attempt := range uint64(attemptCount) {
-		object := require.Value(writer.Flush(ctx, 1, model.ID{Sequence: model.LargeTenantSequence + 1 + attempt}, records))
-		require.NoError(t, writer.Publish(ctx, []model.Level0Object{object}))
+		header := replica.Header{ID: model.ID{Sequence: model.LargeTenantSequence + 1 + attempt}, Tenant: "large"}
+		require.NoError(t, writer.PublishSlice(ctx, 1, []*replica.Record{{Header: header}}, func() {}))
 	}
 	inventory, _ := f.requireBackup()
 	target := buckettest.NewMemory()

@@ -12,7 +12,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/placement"
 	"ringlog/internal/storage/merge"
-	"ringlog/internal/storage/publish"
 )
 
 // Cluster connects a Compactor to those of the other nodes. A call to a node fails once that node is unreachable, and
@@ -22,14 +21,11 @@ type Cluster interface {
 	GetOwners(job string, count int) []model.NodeID
 	// IsReachable takes a result of GetOwners.
 	IsReachable(node model.NodeID) bool
-	// IsOutlier reports whether node is so slow that it should neither own a round nor build a part.
+	// IsOutlier reports whether node is so slow that it should neither own a tenant nor write a part.
 	IsOutlier(node model.NodeID) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, or "" if there is none.
 	GetPlacementNode(tenant string, placementKey uint64) model.NodeID
 	// These methods call the method with the same name on the Compactor of node.
-	HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error)
-	GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error)
-	FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error)
 	RunTask(ctx context.Context, node model.NodeID, task Task) error
 	RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error)
 	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
@@ -140,36 +136,8 @@ func (c *Compactor) getPlacementNode(tenant string, placementKey uint64) (node m
 	return node, node != "" && cluster.IsReachable(node) && !cluster.IsOutlier(node)
 }
 
-func (c *Compactor) sendOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
-	if node == c.config.NodeID {
-		return c.HandleOffer(ctx, offer)
-	}
-	return c.config.Cluster.HandleOffer(ctx, node, offer)
-}
-
 func (c *Compactor) runRemotePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error) {
 	return c.config.Cluster.RunMergePart(ctx, node, part)
-}
-
-func (c *Compactor) readBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error) {
-	return c.config.Cluster.GetBuilderLoad(ctx, node)
-}
-
-// GetBuilderLoad tells the owner of a round how soon this node would finish a part.
-func (c *Compactor) GetBuilderLoad(context.Context, struct{}) (merge.BuilderLoad, error) {
-	return c.merger.GetBuilderLoad(), nil
-}
-
-func (c *Compactor) findRemoteCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error) {
-	if node == c.config.NodeID {
-		return c.FindCandidates(ctx, request)
-	}
-	return c.config.Cluster.FindCandidates(ctx, node, request)
-}
-
-// FindCandidates probes objects that this node has built.
-func (c *Compactor) FindCandidates(ctx context.Context, request merge.CandidateRequest) ([]string, error) {
-	return c.merger.FindCandidates(ctx, request)
 }
 
 // RunMergePart runs a part of another node's merge.

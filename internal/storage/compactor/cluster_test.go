@@ -15,7 +15,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/merge"
-	"ringlog/internal/storage/publish"
 	"ringlog/internal/transport"
 )
 
@@ -73,29 +72,6 @@ func copyThroughRPC[Value any](value Value) (copied Value) {
 
 func (c *testCluster) GetPlacementNode(_ string, placementKey uint64) model.NodeID {
 	return c.ids[placementKey%uint64(len(c.ids))]
-}
-
-func (c *testCluster) HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
-	if c.nodes[node] == nil {
-		return publish.OfferResult{}, errDeadNode
-	}
-	result, err := c.nodes[node].HandleOffer(ctx, copyThroughRPC(offer))
-	return copyThroughRPC(result), err
-}
-
-func (c *testCluster) GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error) {
-	if c.nodes[node] == nil {
-		return merge.BuilderLoad{}, errDeadNode
-	}
-	return c.nodes[node].GetBuilderLoad(ctx, struct{}{})
-}
-
-func (c *testCluster) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error) {
-	// The probes of one node always fall back to the bucket.
-	if c.nodes[node] == nil || node == "1" {
-		return nil, errDeadNode
-	}
-	return c.nodes[node].FindCandidates(ctx, copyThroughRPC(request))
 }
 
 func (c *testCluster) RunTask(ctx context.Context, node model.NodeID, task Task) error {

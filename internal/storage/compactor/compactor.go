@@ -71,24 +71,21 @@ type Config struct {
 	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
 	Cluster Cluster
 	NodeID  model.NodeID
-	// Replicas is required by PublishRecords, on every node that builds parts.
-	Replicas Replicas
-	// GetTables is required by PublishSlice. Those tables commit through CommitSlices, so they are created after the Compactor.
-	GetTables func() *table.Service
+	// ReadRecords and GetTables are required by PublishSlice. The tables commit through CommitSlices, so they are created after the Compactor.
+	ReadRecords merge.ReadRecordsFunc
+	GetTables   func() *table.Service
 	// IsOwner reports whether this node is the first of the ring's owners of a background job. Maintenance requires it.
 	IsOwner func(job string) bool
 	// CompactionInterval is the unit of all maintenance timers. It and DeletionDelay take their defaults if they are 0.
 	CompactionInterval, DeletionDelay time.Duration
 	// PublishInterval and PackInterval are the ages at which replicas publish a flush and a pack. Adoption waits longer.
 	PublishInterval, PackInterval time.Duration
-	// RoundInterval is the time between a large tenant's rounds. The default is 10 s, or a shorter PublishInterval.
-	RoundInterval time.Duration
-	// RoundPartBytes and PackedTenantBytes, if not 0, replace those of merge.Budget.
-	RoundPartBytes, PackedTenantBytes int64
-	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a part of a
-	// round, or a level-0 object. It must not retain data.
+	// PackedTenantBytes, if not 0, replaces that of merge.Budget.
+	PackedTenantBytes int64
+	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a slice,
+	// or a level-0 object. It must not retain data.
 	CacheObject func(key string, data []byte, prefix block.SearchPrefix)
-	// ReadCached is as in merge.Config.
+	// ReadCached is as in publish.Config.
 	ReadCached func(read block.Read) bool
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -133,15 +130,13 @@ func New(config Config) *Compactor {
 		config: config, store: config.Store, environment: config.Store.Environment(),
 		budget: merge.NewBudget(memoryBytes), metrics: newMetrics(config.Registerer),
 	}
-	c.budget.RoundPartBytes = cmp.Or(config.RoundPartBytes, c.budget.RoundPartBytes)
 	c.budget.PackedTenantBytes = cmp.Or(config.PackedTenantBytes, c.budget.PackedTenantBytes)
 	c.tenantIndex.lock = c.environment.NewSemaphore(1)
 	c.collector = garbage.NewCollector(c.store, int(memoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
 	c.merger = merge.New(merge.Config{
 		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart,
-		ReadBuilderLoad: c.readBuilderLoad, FindRemoteCandidates: c.findRemoteCandidates, ReadCached: config.ReadCached,
 		GetPlacementNode: c.getPlacementNode, CacheObject: config.CacheObject, Scheduler: config.Scheduler, Memory: config.Memory,
-		ReadRecords: c.readRecords, ReadIrrevocableDeletions: config.ReadIrrevocableDeletions,
+		ReadRecords: config.ReadRecords, ReadIrrevocableDeletions: config.ReadIrrevocableDeletions,
 		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})
 	c.Flusher = flush.New(flush.Config{
@@ -150,10 +145,9 @@ func New(config Config) *Compactor {
 	})
 	publishConfig := publish.Config{
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
-		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects, RecheckMetrics: c.metrics.compacted, RefusalCounter: c.metrics.refusedOffers,
-		ListOwners: c.listWorkers, SendOffer: c.sendOffer, RoundDurations: c.metrics.roundDurations, Logger: config.Logger, Memory: config.Memory,
+		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects,
+		ListOwners: c.listWorkers, Logger: config.Logger, Memory: config.Memory,
 		PackInterval: config.PackInterval, GetShortestRetention: config.GetShortestRetention, ReadCached: config.ReadCached,
-		RoundInterval: min(cmp.Or(config.RoundInterval, config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
 	}
 	if config.Cluster != nil {
 		publishConfig.Cluster = c

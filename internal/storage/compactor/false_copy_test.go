@@ -2,7 +2,6 @@ package compactor
 
 import (
 	"bytes"
-	"sync"
 	"testing"
 	"time"
 
@@ -11,22 +10,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 )
-
-// newCachingCompactor returns a compactor whose disk cache keeps every object that it builds.
-func (f *fixture) newCachingCompactor() *Compactor {
-	var objects sync.Map
-	cluster := &testCluster{ids: []model.NodeID{"0"}}
-	node := f.newCompactorWithConfig(Config{
-		Cluster: cluster, NodeID: "0",
-		CacheObject: func(key string, data []byte, _ block.SearchPrefix) { objects.Store(key, bytes.Clone(data)) },
-		ReadCached: func(read block.Read) bool {
-			data, isCached := objects.Load(read.Object)
-			return isCached && block.NewBytesReader(data.([]byte), 0)(read.Offset, read.Data) == nil
-		},
-	})
-	cluster.nodes = map[model.NodeID]*Compactor{"0": node}
-	return node
-}
 
 func TestT10CompactionKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testing.T) {
 	for name, damageObject := range map[string]func(*fixture, catalog.Object){
@@ -46,7 +29,6 @@ func TestT10CompactionKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testin
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				time.Sleep(time.Hour)
 				f.sequence = model.LargeTenantSequence
-				f.flusher = f.newCachingCompactor()
 				const entryCount = 20
 				resent := f.newRecord(push{largeTenant, 4, entryCount / 4, time.Second})
 				f.publishRecords(resent, record{largeTenant, block.AppendRecord(nil, []model.Run{{

@@ -12,8 +12,6 @@ func TestMessageFormats(t *testing.T) {
 	goldentest.RequireMessage[Task](t, "task.cbor")
 	goldentest.RequireMessage[merge.Part](t, "merge_part.cbor")
 	goldentest.RequireMessage[merge.Output](t, "merge_output.cbor")
-	goldentest.RequireMessage[merge.CandidateRequest](t, "candidate_request.cbor")
-	goldentest.RequireMessage[merge.BuilderLoad](t, "builder_load.cbor")
 	goldentest.RequireMessage[publish.Offer](t, "offer.cbor")
 	goldentest.RequireMessage[publish.OfferResult](t, "offer_result.cbor")
 }

@@ -23,6 +23,8 @@ import (
 	"ringlog/internal/require"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/table"
+	"ringlog/internal/storage/table/tabletest"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/version"
 )
@@ -52,10 +54,13 @@ type fixture struct {
 	retention time.Duration
 	// isUpgradePending deactivates the features of the newest cluster version.
 	isUpgradePending bool
+	// payloads holds the records of slices by their sequences. horizon is that of the tables of later compactors.
+	payloads [][]byte
+	horizon  time.Duration
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, bucket: buckettest.NewMemory(), random: rand.New(rand.NewPCG(1, 2)), entries: map[string]map[string]int64{}}
+	f := &fixture{t: t, bucket: buckettest.NewMemory(), random: rand.New(rand.NewPCG(1, 2)), entries: map[string]map[string]int64{}, horizon: 100 * day}
 	f.flusher = f.newCompactor()
 	return f
 }
@@ -85,7 +90,10 @@ func (f *fixture) newCompactorWithConfig(config Config) *Compactor {
 	}
 	config.IsOwner = func(string) bool { return true }
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	var tables *table.Service
+	config.ReadRecords, config.GetTables = f.readRecords, func() *table.Service { return tables }
 	compactor := New(config)
+	tables = tabletest.NewService(config.Store, f.horizon, compactor.CommitSlices)
 	compactor.budget.ObjectBytes = 32 << 10
 	return compactor
 }
@@ -165,8 +173,13 @@ func (f *fixture) flushTenants(objectCount, tenantCount int) (objects []model.Le
 	return objects
 }
 
+// publishRecords publishes a slice from model.LargeTenantSequence on, and otherwise a level-0 object.
 func (f *fixture) publishRecords(records ...record) {
 	f.t.Helper()
+	if f.sequence >= model.LargeTenantSequence {
+		requireNoError(f.t, f.publishSlice(records...))
+		return
+	}
 	requireNoError(f.t, f.flusher.Publish(f.t.Context(), []model.Level0Object{f.flushRecords(1, records...)}))
 }
 

@@ -44,7 +44,7 @@ func (f *fixture) requireSmallIndexes() {
 
 func TestMergesOfManyLabelsAreHalvedAndEndObjectsByTheirIndex(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for name, firstSequence := range map[string]uint64{"publishing": 0, "rounds": model.LargeTenantSequence} {
+	for name, firstSequence := range map[string]uint64{"publishing": 0, "slices": model.LargeTenantSequence} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				time.Sleep(time.Hour)

@@ -9,10 +9,9 @@ import (
 
 type metrics struct {
 	level0, published, compacted merge.StageMetrics
-	roundDurations               prometheus.Histogram
 
-	duplicates, expiredObjects, adoptedObjects, deletedObjects, maintenanceErrors     prometheus.Counter
-	expiredEntries, quarantinedRecords, mergeParts, repeatedMergeParts, refusedOffers prometheus.Counter
+	duplicates, expiredObjects, adoptedObjects, deletedObjects, maintenanceErrors prometheus.Counter
+	expiredEntries, quarantinedRecords, mergeParts, repeatedMergeParts            prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -31,10 +30,6 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		}
 	}
 	return metrics{
-		roundDurations: promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
-			Name: "ringlog_compactor_round_duration_seconds", Help: "Duration of the rounds that published a large tenant on this node.",
-			Buckets: []float64{1, 2.5, 5, 10, 20, 60},
-		}),
 		level0:             newStage("level0", "uploaded by flushes"),
 		published:          newStage("published", "committed by publishing"),
 		compacted:          newStage("compacted", "committed by compaction"),
@@ -46,7 +41,6 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		deletedObjects:     newCounter("deleted_objects", "Objects deleted from the bucket."),
 		mergeParts:         newCounter("merge_parts", "Parts of large merges that this node wrote."),
 		repeatedMergeParts: newCounter("repeated_merge_parts", "Parts of large merges that failed on a peer and were repeated."),
-		refusedOffers:      newCounter("refused_offers", "Offers of records that went to level 0, because the rounds of their tenant lagged."),
 		maintenanceErrors:  newCounter("maintenance_errors", "Failed runs of background compaction, collection or deletion."),
 	}
 }

@@ -33,7 +33,7 @@ func newAttempt(original record, arrival time.Time) record {
 	return record{original.tenant, block.AppendRecord(nil, runs)}
 }
 
-// importRecords publishes each record in a round, delay after its arrival.
+// importRecords publishes each record in a slice, delay after its arrival.
 func (f *fixture) importRecords(records []record, delay time.Duration) {
 	f.sequence = max(f.sequence, model.LargeTenantSequence)
 	for _, original := range records {
@@ -158,13 +158,12 @@ func TestCompactionKeepsAFewCopiesInsteadOfVerifyingALargeHolder(t *testing.T) {
 	})
 }
 
-func TestForcedCompactionRemovesACopyThatARoundCommitsMeanwhile(t *testing.T) {
+func TestForcedCompactionRemovesACopyThatASliceCommitsMeanwhile(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		original := f.newImport()[0]
 		f.publishRecords(original)
 		f.interceptOnce(bucket.OperationPut, "tenants/", func(apply func() error) error {
-			f.sequence = model.LargeTenantSequence
-			requireNoError(t, f.newCompactor().Publish(t.Context(), []model.Level0Object{f.flushRecords(2, newAttempt(original, time.Now()))}))
+			requireNoError(t, f.newCompactor().PublishSlice(t.Context(), 2, f.storeRecords(newAttempt(original, time.Now())), func() {}))
 			return apply()
 		})
 		requireNoError(t, f.flusher.RunTask(t.Context(), Task{Tenants: []string{largeTenant}, DeletionDelay: time.Hour}))

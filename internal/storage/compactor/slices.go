@@ -10,15 +10,14 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/status"
-	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/table"
 )
 
 // PublishSlice succeeds once the manifest has the entries of records, which are of one tenant. This node encodes them, and then calls
 // onUpload, perhaps repeatedly. A *replica.PublishedRecordsError is as in table.Service.PublishSlice.
-// It requires Config.Replicas and Config.GetTables.
+// It requires Config.ReadRecords and Config.GetTables.
 func (c *Compactor) PublishSlice(ctx context.Context, partition model.PartitionID, records []*replica.Record, onUpload func()) error {
-	tenant, described, source := records[0].Tenant, merge.NewRecords(partition, records), catalog.Source{Partition: partition}
+	tenant, source := records[0].Tenant, catalog.Source{Partition: partition}
 	timeRange := model.EmptyTimeRange
 	for _, record := range records {
 		source.IDs.Add(record.ID)
@@ -26,8 +25,7 @@ func (c *Compactor) PublishSlice(ctx context.Context, partition model.PartitionI
 	}
 	var duplicateCount int64
 	err := c.config.GetTables().PublishSlice(ctx, tenant, source, func(ctx context.Context, slice *table.Slice) (err error) {
-		described = slices.DeleteFunc(described, func(record merge.Record) bool { return !slice.Source.IDs.Contains(record.GetID()) })
-		if duplicateCount, err = c.merger.WriteSlice(ctx, tenant, described, slice); err == nil {
+		if duplicateCount, err = c.merger.WriteSlice(ctx, records, slice); err == nil {
 			onUpload()
 		}
 		return err

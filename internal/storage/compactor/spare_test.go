@@ -26,10 +26,11 @@ func (f *fixture) countSpareEntries(tenant string) (count int64) {
 	return count
 }
 
-// publishInRounds publishes each of records in a round of its own.
-func (f *fixture) publishInRounds(records ...record) {
+// publishInSlices publishes each of records in a slice of its own, after 10 s.
+func (f *fixture) publishInSlices(records ...record) {
 	f.sequence = max(f.sequence, model.LargeTenantSequence)
 	for _, published := range records {
+		time.Sleep(10 * time.Second)
 		f.publishRecords(published)
 	}
 }
@@ -50,20 +51,21 @@ func (f *fixture) forbidReads(object catalog.Object) {
 	})
 }
 
-// runWithHolder runs test after a round has published original, which has 10 entries, as holder.
+// runWithHolder runs test after a slice has published original, which has 10 entries, as holder.
 func runWithHolder(t *testing.T, test func(t *testing.T, f *fixture, original record, holder catalog.Object)) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(time.Hour)
 		original := f.newRecord(push{largeTenant, 5, 2, time.Second})
-		f.publishInRounds(original)
+		f.publishInSlices(original)
 		test(t, f, original, f.listObjects(largeTenant)[0])
 	})
 }
 
 func TestI14AbandonmentOfAHolderRestoresItsResentEntries(t *testing.T) {
 	runWithHolder(t, func(t *testing.T, f *fixture, original record, holder catalog.Object) {
+		time.Sleep(time.Minute)
 		later := f.newRecord(push{largeTenant, 1, 1, time.Second})
-		f.publishInRounds(original, original, later, later)
+		f.publishInSlices(original, original, later, later)
 		require.Equal(t, 21, f.countSpareEntries(largeTenant))
 		f.abandonObject(holder)
 		require.Equal(t, 1, f.countSpareEntries(largeTenant))
@@ -75,7 +77,7 @@ func TestI14AbandonmentOfAHolderRestoresItsResentEntries(t *testing.T) {
 
 func TestI14RebuildRestoresTheResentEntriesOfAMissingHolder(t *testing.T) {
 	runWithHolder(t, func(t *testing.T, f *fixture, original record, holder catalog.Object) {
-		f.publishInRounds(original)
+		f.publishInSlices(original)
 		requireNoError(t, f.bucket.Delete(t.Context(), holder.Key()))
 		requireNoError(t, f.flusher.RebuildManifest(t.Context(), largeTenant))
 		f.requireEntries(1)
@@ -84,13 +86,13 @@ func TestI14RebuildRestoresTheResentEntriesOfAMissingHolder(t *testing.T) {
 
 func TestT33WriterOfASpareObjectOutlastsItsHolder(t *testing.T) {
 	for name, write := range map[string]func(*fixture, record){
-		"round": func(f *fixture, original record) { f.publishInRounds(original) },
+		"slice": func(f *fixture, original record) { f.publishInSlices(original) },
 		"merge": func(f *fixture, _ record) { requireNoError(f.t, f.flusher.Maintain(f.t.Context())) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithHolder(t, func(t *testing.T, f *fixture, original record, holder catalog.Object) {
 				if name == "merge" {
-					f.publishInRounds(original)
+					f.publishInSlices(original)
 					time.Sleep(4 * time.Hour)
 				}
 				f.interceptOnce(bucket.OperationPut, "tenants/", func(apply func() error) error {
@@ -105,31 +107,17 @@ func TestT33WriterOfASpareObjectOutlastsItsHolder(t *testing.T) {
 	}
 }
 
-func TestI14ResentRecordIsSpareWithoutAProbeUnlessAnObjectWasLost(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		owner := f.newRecordOwner(0)
-		start, originals := time.Now(), []record{f.newRecord(push{largeTenant, 5, 2, time.Second})}
-		owner.runRound(originals, 10, start, start)
-		holder := f.listObjects(largeTenant)[0]
+func TestI14ResentRecordIsSpareWithoutAReadUnlessItsHolderWasLost(t *testing.T) {
+	runWithHolder(t, func(t *testing.T, f *fixture, original record, holder catalog.Object) {
 		f.forbidReads(holder)
-		owner.runRound(originals, 10, start, start.Add(time.Second))
+		f.publishInSlices(original)
 		f.bucket.SetHook(nil)
 		require.Equal(t, 10, f.countSpareEntries(largeTenant))
 
 		f.abandonObject(f.listSpareObjects(largeTenant)[0])
 		f.abandonObject(holder)
-		owner.runRound(originals, 10, start, start.Add(2*time.Second))
+		f.publishInSlices(original)
 		f.requireChecked()
-	})
-}
-
-func TestT11EarlierAttemptOfACommittedRecordIsNotSpare(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		owner := f.newRecordOwner(0)
-		start, originals := time.Now(), []record{f.newRecord(push{largeTenant, 5, 2, time.Second})}
-		owner.runRound(originals, 10, start, start)
-		owner.runRound(originals, 10, start, start.Add(-time.Second))
-		require.Equal(t, 2, len(catalog.OmitSpareObjects(f.listObjects(largeTenant))))
 	})
 }
 
@@ -144,7 +132,7 @@ func TestI14BackgroundPassMergesSmallSpareObjectsOnceAndReadsNoHolder(t *testing
 		time.Sleep(4 * time.Hour)
 		requireNoError(t, f.flusher.Maintain(t.Context()))
 		holder := f.listObjects(largeTenant)[0]
-		f.publishInRounds(small[0], small[1], small[0], large)
+		f.publishInSlices(small[0], small[1], small[0], large)
 		f.forbidReads(holder)
 		for range 2 {
 			time.Sleep(time.Hour)
@@ -161,7 +149,7 @@ func TestI14BackgroundPassMergesSmallSpareObjectsOnceAndReadsNoHolder(t *testing
 
 func TestI14MergeOfAHolderDoesNotRelyOnItsSpareCopies(t *testing.T) {
 	runWithHolder(t, func(t *testing.T, f *fixture, original record, _ catalog.Object) {
-		f.publishInRounds(original)
+		f.publishInSlices(original)
 		f.sequence = 0
 		f.publishRecords(f.newRecord(push{largeTenant, 1, 1, time.Second}))
 		time.Sleep(48 * time.Hour)
@@ -172,7 +160,7 @@ func TestI14MergeOfAHolderDoesNotRelyOnItsSpareCopies(t *testing.T) {
 
 func TestI14VerificationFindsASpareEntryWithoutAHolder(t *testing.T) {
 	runWithHolder(t, func(t *testing.T, f *fixture, original record, holder catalog.Object) {
-		f.publishInRounds(original)
+		f.publishInSlices(original)
 		transaction := require.Value(f.flusher.store.Begin(t.Context(), largeTenant))
 		require.Value(transaction.Commit(t.Context(), catalog.Change{Remove: []catalog.Object{holder}}))
 		expected := fmt.Sprintf("spare object %s has 10 entries", f.listSpareObjects(largeTenant)[0].Key())
@@ -182,22 +170,7 @@ func TestI14VerificationFindsASpareEntryWithoutAHolder(t *testing.T) {
 	})
 }
 
-func TestRoundWritesNoSpareObjectBeforeTheUpgradeIsFinalized(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.isUpgradePending = true
-		owner := f.newRecordOwner(0)
-		start, originals := time.Now(), []record{f.newRecord(push{largeTenant, 5, 2, time.Second})}
-		for range 2 {
-			owner.runRound(originals, 10, start, start)
-		}
-		require.Equal(t, "RLC\x04", string(f.readObject(catalog.ManifestKey(largeTenant))[:4]))
-		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
-		f.requireEntries(2)
-		require.Equal(t, 0, f.countSpareEntries(largeTenant))
-	})
-}
-
-// The spare object has old and kept lines, so a removal leaves a part of it. The two rounds take 20 s.
+// The spare object has old and kept lines, so a removal leaves a part of it. The two slices take 20 s.
 func TestI14RemovalsSelectSpareEntriesAndUsageOmitsThem(t *testing.T) {
 	for name, remove := range removals {
 		for _, isSpareNewer := range []bool{false, true} {
@@ -206,8 +179,8 @@ func TestI14RemovalsSelectSpareEntriesAndUsageOmitsThem(t *testing.T) {
 					old := f.newLines("old", 10, 2*time.Hour-15*time.Second)
 					kept := f.newLines("kept", 10, 2*time.Hour-28*time.Second)
 					resend := func() {
-						f.sequence = max(f.sequence, model.LargeTenantSequence)
-						f.publishRecords(old, kept)
+						time.Sleep(10 * time.Second)
+						requireNoError(t, f.publishSlice(old, kept))
 					}
 					resend()
 					resend()
@@ -232,7 +205,7 @@ func TestI14RemovalsSelectSpareEntriesAndUsageOmitsThem(t *testing.T) {
 func TestI14SpareEntriesThatOutlastTheirExpiredHolderCountAtMostOnce(t *testing.T) {
 	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
 		old, kept := f.newLines("old", 10, 2*time.Hour), f.newLines("kept", 10, 2*time.Hour-10*time.Second)
-		f.publishInRounds(old, kept)
+		f.publishInSlices(old, kept)
 		f.publishRecords(old, kept)
 		// A background pass expires as of a multiple of half its interval.
 		oldest := time.Unix(0, f.listSpareObjects(billedTenant)[0].Section.TimeRange.Min)
@@ -253,7 +226,7 @@ func TestI14AbandonmentWithSpareObjectsCountsEachLineOnce(t *testing.T) {
 	for _, isSpare := range []bool{false, true} {
 		runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
 			lines := f.newLines("new", 10, time.Hour)
-			f.publishInRounds(lines, lines)
+			f.publishInSlices(lines, lines)
 			objects := f.listObjects(billedTenant)
 			f.abandonObject(objects[slices.IndexFunc(objects, func(object catalog.Object) bool { return object.IsSpare == isSpare })])
 			f.requireExactUsage()

@@ -16,7 +16,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
-	"ringlog/internal/replica"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/repair"
@@ -308,14 +307,12 @@ func TestPublicationThatCannotReadTheSettingsIsRepeatedAndCounts(t *testing.T) {
 	})
 }
 
-func TestLateCopyOfRemovedLinesInARoundCountsOnce(t *testing.T) {
+func TestLateCopyOfRemovedLinesInASliceCountsOnce(t *testing.T) {
 	runWithUsageFixture(t, func(t *testing.T, f *usageFixture) {
 		old := f.newLines("old", 10, 3*time.Hour)
 		f.publishRecords(old)
 		removals["line filter"](f)
-		node := f.newCompactorWithConfig(Config{ReadIrrevocableDeletions: f.readIrrevocableDeletions, Replicas: partialReplicas{old.data}})
-		header := replica.Header{ID: model.ID{Writer: model.Incarnation{7}}, Tenant: billedTenant}
-		requireNoError(t, node.PublishRecords(t.Context(), 1, []*replica.Record{{Header: header}}, true))
+		requireNoError(t, f.publishSlice(old))
 		f.requireExactUsage()
 		f.requireOmissionCount(1)
 	})

@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
-	"ringlog/internal/storage/publish"
 	"ringlog/internal/storage/verify"
 )
 
@@ -40,10 +39,10 @@ func TestVerificationDividesAMergeWhoseLabelsExceedItsMemory(t *testing.T) {
 }
 
 func TestVerificationReadsEachOfManyOverlappingObjectsFewTimes(t *testing.T) {
-	runWithRounds(t, func(t *testing.T, f *fixture, cluster *testCluster) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const maxReadsPerObject = 8
 		time.Sleep(2 * time.Hour)
-		f.runLoad(cluster, 20*publish.DefaultRoundInterval, func() []record {
+		f.publishEverySecond(120, func() []record {
 			return append(f.newCurrentRecords(), f.newRecord(push{largeTenant, 10, 5, 10 * time.Minute}))
 		})
 		f.requireChecked()

@@ -88,7 +88,6 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 		sizeHint += tenant.SizeHint
 	}
 	options := f.config.Budget.GetWriterOptions(false)
-	options.IsInterleaved = id.IsLargeTenantObject() // Each part of a round then reads its key range with one request.
 	options.HasFooterCopy = true
 	writer := block.NewObjectWriter(bufferpool.Get(sizeHint+sizeHint/8), options)
 	var duplicateCount int64

@@ -10,7 +10,7 @@ import (
 )
 
 // uploadObject stores data, which holds the records of tenants, as the level-0 object id. It returns a
-// *replica.PublishedRecordsError instead if a round has committed some of the records, as after an offer whose reply was lost.
+// *replica.PublishedRecordsError instead if a slice has committed some of the records, as after a commit whose reply was lost.
 func (f *Flusher) uploadObject(ctx context.Context, partition model.PartitionID, id model.ID, tenants []TenantRecords, data []byte) error {
 	if err := f.checkUnpublished(ctx, partition, tenants); err != nil {
 		return err

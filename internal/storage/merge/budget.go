@@ -89,8 +89,6 @@ type Budget struct {
 	// PartBytesPerInput is the least mean size that a part reads from an input. Whatever its size, a part also reads the
 	// index of each input, and decodes a block that the next part decodes again.
 	PartBytesPerInput int64
-	// RoundPartBytes is the raw size of a part of a round.
-	RoundPartBytes int64
 	// SlotCount is the number of parts of large merges that this node runs at once. It assumes the same of its peers.
 	SlotCount int
 }
@@ -116,7 +114,6 @@ func NewBudget(totalBytes int64) *Budget {
 		ForcedPartBytes:     maxObjectBytes,
 		BackgroundPartBytes: SealedRunBytes,
 		PartBytesPerInput:   256 << 10,
-		RoundPartBytes:      32 << 20,
 	}
 }
 
@@ -127,8 +124,8 @@ func estimateDecodedBytes(section model.Section) int64 {
 // estimateInputMemory returns the memory of a merge input, which has one section open at a time.
 func estimateInputMemory(input Input, readAheadBytes int64) (size int64) {
 	for _, stored := range input {
-		if stored.Records != nil {
-			return estimateSorterMemory(stored.Summary.RawBytes, stored.Summary.EntryCount) + min(stored.Summary.Length, parallelRecordReads*recordReadBytes)
+		if stored.records != nil {
+			return estimateSorterMemory(stored.Summary.RawBytes, stored.Summary.EntryCount) + min(stored.Summary.Length, recordReadBytes)
 		}
 		section := stored.Summary
 		decodedBytes := min(estimateDecodedBytes(section), 2*int64(getFormatOptions(stored.IsDense).BlockBytes))
@@ -147,12 +144,6 @@ func (b *Budget) GetMaxFanIn(inputs []Input) int {
 		}
 	}
 	return max(count, block.MinMergeSources)
-}
-
-// GetRoundFanIn returns how many level-0 sections one round can take.
-func (b *Budget) GetRoundFanIn() int {
-	inputBytes := InputOverheadBytes + 2*int64(block.FastOptions.BlockBytes) + minReadAheadBytes
-	return int(min(max(b.MergeBytes*3/4/inputBytes, 2), MaxInputs))
 }
 
 // mergeAllocation is the memory of one merge.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 )
 
 // Section is a section of an object in the bucket.
@@ -23,9 +25,8 @@ type Section struct {
 	// IsJoined and IsPublishedOnTime are those of a tenant object.
 	IsJoined          bool `cbor:"5,keyasint,omitempty"`
 	IsPublishedOnTime bool `cbor:"6,keyasint,omitempty"`
-	// Records, if not nil, holds the entries instead of an object, and Summary only estimates the totals of those in keyRange.
-	Records  []Record `cbor:"20,keyasint,omitempty"`
-	keyRange block.KeyRange
+	// records, if not nil, holds the entries of a slice instead of an object.
+	records []*replica.Record
 	// minKey and maxKey bound the stream keys of a tenant object. They are nil for a level-0 section.
 	minKey, maxKey []byte
 	// Data holds the whole section if it has been prefetched.
@@ -258,4 +259,10 @@ func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange mo
 		}
 	}
 	return source, nil
+}
+
+// GetServicePrefix returns the least key of the service of key, which may be shortened.
+func GetServicePrefix(key []byte) []byte {
+	service, _, _ := bytes.Cut(key, []byte{model.KeySeparator})
+	return key[:min(len(service)+1, len(key))]
 }

@@ -80,7 +80,7 @@ func (m *localMerge) writeObjects(ctx context.Context, allocation mergeAllocatio
 	if m.slice != nil {
 		return m.writeSlice(ctx)
 	}
-	if m.windows != nil || len(m.probed) > 0 {
+	if len(m.probed) > 0 {
 		return m.writeWindows(ctx)
 	}
 	m.buffer = make([]byte, 0, allocation.outputBytes)
@@ -105,10 +105,7 @@ func (m *localMerge) openInputs(ctx context.Context, timeRange model.TimeRange) 
 }
 
 // openEntries returns the merged entries of the inputs in timeRange. The caller closes the result unless there is an error.
-func (m *localMerge) openEntries(ctx context.Context, timeRange model.TimeRange) (runIterator, error) {
-	if m.readsRecords() {
-		return m.sortRecords(ctx, timeRange)
-	}
+func (m *localMerge) openEntries(ctx context.Context, timeRange model.TimeRange) (*block.Iterator, error) {
 	sources, err := m.openInputs(ctx, timeRange)
 	if err != nil {
 		return nil, err
@@ -206,7 +203,7 @@ func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetByt
 // writeObject uploads the next entries as one object, unless there are none.
 func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (hasMore bool, err error) {
 	options := m.budget.GetWriterOptions(m.IsDense)
-	options.HasSearchPrefix = false // Only the objects of a windowWriter are cached.
+	options.HasSearchPrefix = false // Only slices are cached.
 	writer := block.NewObjectWriter(m.buffer, options)
 	hasMore, err = WriteEntries(writer, entries, m.budget.ObjectBytes, func() error {
 		return cmp.Or(m.memory.reserveLabels(entries.GetKeyBytes()+writer.GetLabelBytes()), m.slot.Checkpoint(ctx))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -13,7 +12,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
-	"ringlog/internal/peer"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/table"
 )
@@ -30,16 +28,10 @@ type Config struct {
 	ListWorkers func(tenant string, count int) []model.NodeID
 	// RunRemotePart calls RunPart on the Merger of node.
 	RunRemotePart func(ctx context.Context, node model.NodeID, part Part) (Output, error)
-	// ReadBuilderLoad calls GetBuilderLoad on the Merger of node. It fails if node does not answer soon.
-	ReadBuilderLoad func(ctx context.Context, node model.NodeID) (BuilderLoad, error)
-	// FindRemoteCandidates calls FindCandidates on the Merger of node, which may be this one. It fails if node is slow.
-	FindRemoteCandidates func(ctx context.Context, node model.NodeID, request CandidateRequest) ([]string, error)
-	ReadRecords          ReadRecordsFunc
+	ReadRecords   ReadRecordsFunc
 	// ReadIrrevocableDeletions, if not nil, reads what the tenant's retentions and irrevocable deletions select.
 	// With an error, it returns those that it has read last.
 	ReadIrrevocableDeletions func(ctx context.Context, tenant string) (model.Deletions, error)
-	// ReadCached, if not nil, fills read from what was passed to CacheObject, and reports whether it could.
-	ReadCached func(read block.Read) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.
 	GetPlacementNode func(tenant string, placementKey uint64) (node model.NodeID, isReachable bool)
 	// CacheObject is called with each uploaded object that searches will soon scan on this node. It must not retain data.
@@ -55,11 +47,6 @@ type Merger struct {
 	store       *catalog.Store
 	environment catalog.Environment
 	budget      *Budget
-	// digestCredits, if positive, is the number of the next parts that get digest tables.
-	digestCredits atomic.Int64
-	load          loadMeter
-	// attempts holds the budget for repeating late parts.
-	attempts *peer.Table[int]
 	// rejectionCounts holds, by tenant, the number of consecutive publications that a rejected read has failed.
 	rejectionCounts sync.Map
 	// costlyScanLock is held by the one exclusionPass with isCostly that runs.
@@ -70,12 +57,10 @@ type Merger struct {
 func New(config Config) *Merger {
 	environment := config.Store.Environment()
 	return &Merger{
-		config:      config,
-		store:       config.Store,
-		environment: environment,
-		budget:      config.Budget,
-		attempts:    peer.NewTable(func(int) peer.Condition { return peer.Healthy }),
-
+		config:         config,
+		store:          config.Store,
+		environment:    environment,
+		budget:         config.Budget,
 		costlyScanLock: environment.NewSemaphore(1),
 	}
 }
@@ -94,8 +79,7 @@ type Job struct {
 	IsDense, IsSealed bool
 	// IsSpare makes every output spare, without a probe. Each entry of Inputs must have a holder in the transaction's manifest.
 	IsSpare bool
-	// Class is sched.Round, sched.Publish or sched.Compaction. A round runs as parts on their placement nodes, and cuts
-	// its output into time windows. It needs IsDense.
+	// Class is sched.Publish or sched.Compaction, or sched.Round for a slice.
 	Class sched.Class
 	// Workers, if not nil, runs the merge in parts. Otherwise it runs on the calling goroutine.
 	Workers *WorkerPool
@@ -103,12 +87,9 @@ type Job struct {
 	// A part keeps only the entries in keyRange, and concurrency parts should fit in memory together.
 	keyRange    block.KeyRange
 	concurrency int
-	// allowsSpare, probed, windows, edges and sharedRanges are the fields of Part with these names.
-	allowsSpare  bool
-	probed       []catalog.Object
-	windows      timeWindows
-	edges        streamEdges
-	sharedRanges []model.TimeRange
+	// allowsSpare and probed are the fields of Part with these names.
+	allowsSpare bool
+	probed      []catalog.Object
 	// slice is set by WriteSlice.
 	slice *table.Slice
 }
@@ -118,23 +99,14 @@ type Output struct {
 	// Objects holds every object whose upload was attempted. Those of one day are in sorted order.
 	Objects        []catalog.Object `cbor:"1,keyasint"`
 	DuplicateCount int64            `cbor:"2,keyasint"`
-	// SharedHashes holds a hash of each entry that a part has written within its SharedRanges.
-	SharedHashes []byte `cbor:"20,keyasint,omitempty"`
-	// MissingRecords holds the records that had left their replicas. Objects may lack any of their entries.
-	MissingRecords []Record `cbor:"22,keyasint,omitempty"`
-	// RepeatingIDs names the objects of a round that are unchecked because they may repeat an entry of its checked ones.
-	RepeatingIDs []catalog.ObjectID `cbor:"-"`
 }
 
 // Run uploads the output of job, and returns it ready for a commit. If the error wraps block.ErrMemoryLimit, the job has
 // more than block.MinMergeSources inputs, and the caller must repeat it with half of them.
 func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
-	if job.Class == sched.Round {
-		job.windows = newTimeWindows(job.Inputs)
-	}
 	job.allowsSpare = job.Transaction.AllowsSpareObjects()
 	if job.IsDense && !job.IsSpare && !catalog.AreChecked(job.Replaced) {
-		timeRange := getInputTimeRange(job.Inputs).Intersect(job.TimeRange).Intersect(job.windows.getProbedRange())
+		timeRange := getInputTimeRange(job.Inputs).Intersect(job.TimeRange)
 		if job.probed, err = job.Transaction.ListCheckedObjects(ctx, timeRange, job.Replaced); err != nil {
 			return Output{}, err
 		}
@@ -142,10 +114,6 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	switch {
 	case job.Operation != OperationMerge:
 		output, err = m.copyInputs(ctx, job)
-	case job.readsRecords():
-		output, err = m.writeRecordRound(ctx, job)
-	case job.Class == sched.Round:
-		output, err = m.writeRound(ctx, job)
 	case job.Workers != nil:
 		output, err = job.Workers.writeParts(ctx, job)
 	default:
@@ -155,10 +123,7 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	createdAt := m.environment.Now().Unix()
 	for index := range output.Objects {
 		object := &output.Objects[index]
-		if index > 0 && job.readsRecords() && object.ID.Writer != output.Objects[index-1].ID.Writer {
-			clear(runIDs) // Each part has its own writer, and these parts overlap.
-		}
-		key := outputKey{job.windows.getWindow(object.Section.TimeRange.Min), object.HasEarlierCopies, object.IsSpare}
+		key := outputKey{getDayOf(object.Section.TimeRange.Min), object.HasEarlierCopies, object.IsSpare}
 		if runIDs[key] == 0 || job.Operation != OperationMerge {
 			runIDs[key] = max(m.environment.Random(), 1)
 		}

@@ -26,17 +26,7 @@ func estimateSorterMemory(rawBytes, entryCount int64) int64 {
 	return rawBytes + entryCount*(sortedEntryBytes+assumedStreamBytes)
 }
 
-// runIterator is the part of block.Iterator that recordSorter has too.
-type runIterator interface {
-	Next() bool
-	Run() model.Run
-	Err() error
-	GetKeyBytes() int64
-	Stats() block.Stats
-	Close()
-}
-
-// recordSorter yields what block.Merge would for many records. It copies the selected entries of one block at a time, so its
+// recordSorter sorts the entries of many records as block.Merge would. It copies the selected entries of one block at a time, so its
 // memory follows the selection. A merge would hold a decoded block of every record.
 type recordSorter struct {
 	entries []model.Entry
@@ -48,9 +38,7 @@ type recordSorter struct {
 	chunks                [][]byte
 	memoryBytes, keyBytes int64
 
-	// After sortStreams, streams holds the unread streams, and pending the indexes of the unread entries of run.Key.
-	pending        []uint32
-	run            model.Run
+	key            model.StreamKey
 	duplicateCount int64
 }
 
@@ -72,14 +60,14 @@ func (s *recordSorter) addRows(rows *block.Rows) error {
 		return err
 	}
 	for _, span := range rows.Spans {
-		s.run.Key = rows.AppendKey(s.run.Key[:0], span.Stream)
-		stream, isKnown := s.streamIndexes[string(s.run.Key)]
+		s.key = rows.AppendKey(s.key[:0], span.Stream)
+		stream, isKnown := s.streamIndexes[string(s.key)]
 		if !isKnown {
 			stream = uint32(len(s.streams))
-			s.streams = append(s.streams, sortedStream{key: string(s.run.Key)})
+			s.streams = append(s.streams, sortedStream{key: string(s.key)})
 			s.streamIndexes[s.streams[stream].key] = stream
-			s.keyBytes += int64(len(s.run.Key))
-			s.memoryBytes += int64(len(s.run.Key)) + sortedStreamBytes
+			s.keyBytes += int64(len(s.key))
+			s.memoryBytes += int64(len(s.key)) + sortedStreamBytes
 		}
 		s.streams[stream].entryCount += span.To - span.From
 		for row := span.From; row < span.To; row++ {
@@ -107,7 +95,7 @@ func (s *recordSorter) copyBytes(data []byte) []byte {
 	return slices.Clip((*chunk)[len(*chunk)-len(data):])
 }
 
-// sortStreams must follow the last addRows, and precede Next.
+// sortStreams must follow the last addRows.
 func (s *recordSorter) sortStreams() {
 	indexes := make([]uint32, len(s.entries))
 	for index := range s.streams {
@@ -144,28 +132,6 @@ func (s *recordSorter) sortEntries(indexes []uint32) []uint32 {
 	}
 	return distinct
 }
-
-func (s *recordSorter) Next() bool {
-	if len(s.pending) == 0 {
-		if len(s.streams) == 0 {
-			return false
-		}
-		s.run.Key, s.pending = append(s.run.Key[:0], s.streams[0].key...), s.sortEntries(s.streams[0].indexes)
-		s.streams = s.streams[1:]
-	}
-	s.run.Entries = s.run.Entries[:0]
-	for size := 0; size < sortedRunBytes && len(s.pending) > 0; s.pending = s.pending[1:] {
-		entry := &s.entries[s.pending[0]]
-		s.run.Entries = append(s.run.Entries, *entry)
-		size += sortedEntryBytes + len(entry.Line) + len(entry.Metadata)
-	}
-	return true
-}
-
-func (s *recordSorter) Run() model.Run     { return s.run }
-func (s *recordSorter) Err() error         { return nil }
-func (s *recordSorter) GetKeyBytes() int64 { return s.keyBytes }
-func (s *recordSorter) Stats() block.Stats { return block.Stats{Duplicates: s.duplicateCount} }
 
 func (s *recordSorter) Close() {
 	for _, chunk := range s.chunks {

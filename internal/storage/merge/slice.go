@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/sched"
 	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/storage/probe"
@@ -23,11 +24,16 @@ import (
 // left to compaction, in the fast encoding. Late entries within the horizon get no run of their own, because a commit of objects
 // that end at different times would rewrite several pages of the manifest.
 
-// WriteSlice is the function that table.Service.PublishSlice calls. records describes the elements of slice.Source.
-func (m *Merger) WriteSlice(ctx context.Context, tenant string, records []Record, slice *table.Slice) (duplicateCount int64, _ error) {
-	section := Section{Summary: model.Section{Tenant: tenant, TimeRange: model.EmptyTimeRange}}
+// WriteSlice is the function that table.Service.PublishSlice calls. records includes those of slice.Source.
+func (m *Merger) WriteSlice(ctx context.Context, records []*replica.Record, slice *table.Slice) (duplicateCount int64, _ error) {
+	section := Section{Summary: model.Section{Tenant: records[0].Tenant, TimeRange: model.EmptyTimeRange}}
 	for _, record := range records {
-		section.addRecord(record)
+		if summary := &section.Summary; slice.Source.IDs.Contains(record.ID) {
+			section.records, summary.TimeRange = append(section.records, record), summary.TimeRange.Union(record.TimeRange)
+			summary.Length += int64(record.Size)
+			summary.EntryCount += int64(record.EntryCount)
+			summary.RawBytes += int64(record.RawBytes)
+		}
 	}
 	job := Job{Inputs: []Input{{section}}, TimeRange: model.AllTime, IsDense: true, Class: sched.Round, slice: slice}
 	output, err := m.writeMerge(ctx, job, slice.NewObject)
@@ -54,14 +60,11 @@ type sliceWriter struct {
 
 // writeSlice uploads the objects of m.slice, and adds them to it.
 func (m *localMerge) writeSlice(ctx context.Context) error {
-	sorter, err := m.sortRecords(ctx, model.AllTime)
+	sorter, err := m.sortRecords(ctx)
 	if err != nil {
 		return err
 	}
 	defer sorter.Close()
-	if len(m.output.MissingRecords) > 0 {
-		return m.output.MissingRecords[0].NewMissingError()
-	}
 	w := sliceWriter{localMerge: m, sorter: sorter}
 	if err := w.computeRows(ctx); err != nil {
 		return err

@@ -39,3 +39,25 @@ func VerifyChecksums(object *catalog.Object, read block.ReadFunc) error {
 	}
 	return nil
 }
+
+// maxFetchGapBytes is the distance from which two reads are separate requests.
+const maxFetchGapBytes = 128 << 10
+
+// newFetchFunc returns a function that reads from the bucket, without the merge's slot.
+func (m *localMerge) newFetchFunc(ctx context.Context) block.FetchFunc {
+	fetchJoined := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, m.store.Bucket(), key) })
+	return func(reads []block.Read) error {
+		var requests [][]block.Read
+		var previous block.Read
+		for _, read := range reads {
+			if read.Object != previous.Object || read.Offset-previous.Offset-int64(len(previous.Data)) > maxFetchGapBytes {
+				requests = append(requests, nil)
+			}
+			requests[len(requests)-1] = append(requests[len(requests)-1], read)
+			previous = read
+		}
+		return m.slot.RunBlocking(ctx, func() error {
+			return m.environment.RunTasks(len(requests), MaxParallelReads, func(index int) error { return fetchJoined(requests[index]) })
+		})
+	}
+}

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,16 +32,8 @@ type Part struct {
 	Class     sched.Class       `cbor:"5,keyasint"`
 	Allocator catalog.Allocator `cbor:"6,keyasint"`
 	// Probed holds the checked objects whose entries a dense output must omit.
-	Probed []catalog.Object `cbor:"7,keyasint,omitempty"`
-	// Windows is nil unless the part belongs to a round.
-	Windows   timeWindows `cbor:"8,keyasint,omitempty"`
-	Operation Operation   `cbor:"9,keyasint,omitempty"`
-	Edges     streamEdges `cbor:"10,keyasint,omitzero"`
-	// SharedRanges holds the timestamps that other parts with the same keys may have.
-	SharedRanges []model.TimeRange `cbor:"20,keyasint,omitempty"`
-	// Verified, if not nil, replaces all other fields. The part then only checks the checksums of that object. Only the owners of
-	// cluster version 2 send it.
-	Verified *catalog.Object `cbor:"21,keyasint,omitempty"`
+	Probed    []catalog.Object `cbor:"7,keyasint,omitempty"`
+	Operation Operation        `cbor:"9,keyasint,omitempty"`
 	// IsSpare is Job.IsSpare. AllowsSpare lets a part write the copies that it finds to spare objects.
 	IsSpare     bool `cbor:"22,keyasint,omitempty" since:"3"`
 	AllowsSpare bool `cbor:"23,keyasint,omitempty" since:"3"`
@@ -52,7 +45,7 @@ func newParts(job Job, cells []mergeCell) (parts []Part) {
 		timeRange := cell.timeRange.Intersect(job.TimeRange)
 		parts = append(parts, Part{
 			Inputs: selectInputs(job.Inputs, cell.keyRange, timeRange), Probed: selectObjects(job.probed, cell.keyRange, timeRange),
-			KeyRange: cell.keyRange, TimeRange: timeRange, IsDense: job.IsDense, Class: job.Class, Windows: job.windows,
+			KeyRange: cell.keyRange, TimeRange: timeRange, IsDense: job.IsDense, Class: job.Class,
 			IsSpare: job.IsSpare, AllowsSpare: job.allowsSpare,
 		})
 	}
@@ -62,26 +55,20 @@ func newParts(job Job, cells []mergeCell) (parts []Part) {
 // RunPart runs part on this node. Once it has returned an output, it never deletes those objects: the caller
 // commits or deletes them, and garbage collection finds them if the reply is lost.
 func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
-	if part.Verified != nil {
-		return Output{}, m.verifyObject(ctx, part.Verified)
+	// An owner of cluster version 2 then runs the part of its round, or its verification, by itself.
+	if part.Class == sched.Round || len(part.Inputs) == 0 {
+		return Output{}, errors.New("the part belongs to a round, and this release has none")
 	}
 	job := Job{
 		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class, Operation: part.Operation,
-		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows, edges: part.Edges,
-		sharedRanges: part.SharedRanges, IsSpare: part.IsSpare, allowsSpare: part.AllowsSpare,
+		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed,
+		IsSpare: part.IsSpare, allowsSpare: part.AllowsSpare,
 	}
-	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
+	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
-	}
-	var roundBytes, builtBytes int64
-	if part.Class == sched.Round {
-		roundBytes = sumPartBytes(part.Inputs)
-		m.load.addBytes(roundBytes, 0, m.environment.Now())
-		defer func() { m.load.addBytes(-roundBytes, builtBytes, m.environment.Now()) }()
 	}
 	output, err := m.writeMerge(ctx, job, part.Allocator.NewObject)
 	if err == nil {
-		builtBytes = roundBytes
 		m.config.PartCounter.Inc()
 	}
 	return output, err
@@ -164,11 +151,10 @@ func (m *Merger) runParts(ctx context.Context, transaction *catalog.Transaction,
 		}
 		return err
 	})
-	total := Output{RepeatingIDs: uncheckRepeatingParts(outputs)}
+	var total Output
 	for _, output := range outputs {
 		total.Objects = append(total.Objects, output.Objects...)
 		total.DuplicateCount += output.DuplicateCount
-		total.MissingRecords = append(total.MissingRecords, output.MissingRecords...)
 	}
 	if err != nil {
 		m.discardObjects(ctx, total.Objects)

@@ -34,17 +34,6 @@ func NewFinder(fetch block.FetchFunc) Finder {
 	}
 }
 
-// ListCandidateObjects returns the keys of the objects in which a Finder would find an entry. It reads no line.
-func ListCandidateObjects(fetch block.FetchFunc, objects []catalog.Object, runs []model.Run) (keys []string, err error) {
-	err = visitCandidateRows(map[catalog.ObjectID][]block.Info{}, fetch, objects, newSet(runs), func(object *catalog.Object, _ *block.Rows) error {
-		if key := object.Key(); !slices.Contains(keys, key) {
-			keys = append(keys, key)
-		}
-		return nil
-	})
-	return keys, err
-}
-
 // visitCandidateRows calls visit for each block with a row that has the stream and the fingerprint of an entry of set.
 func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch block.FetchFunc, objects []catalog.Object, set Set,
 	visit func(object *catalog.Object, rows *block.Rows) error,

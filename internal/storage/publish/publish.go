@@ -40,21 +40,14 @@ type Config struct {
 	// one of its entries could expire within PackInterval, since only a compaction removes expired entries.
 	GetShortestRetention func(tenant string) time.Duration
 	PackInterval         time.Duration
-	// ReadCached is as in merge.Config.
+	// ReadCached, if not nil, fills read from the disk cache of this node, and reports whether it could.
 	ReadCached func(read block.Read) bool
 	// Cluster, if not nil, shares the work of PublishAll.
 	Cluster Cluster
-	// ListOwners returns at least one and at most count nodes for a tenant's rounds, in order of preference.
+	// ListOwners returns at least one and at most count nodes for work on a tenant, in order of preference.
 	ListOwners func(tenant string, count int) []model.NodeID
-	// SendOffer calls HandleOffer on the Publisher of node.
-	SendOffer     func(ctx context.Context, node model.NodeID, offer Offer) (OfferResult, error)
-	RoundInterval time.Duration
-	Logger        *slog.Logger
-	// RecheckMetrics counts the objects that a round wrote a second time, and Metrics all others.
-	Metrics, RecheckMetrics merge.StageMetrics
-	RoundDurations          prometheus.Observer
-	// RefusalCounter counts the offers that a lagging queue has refused.
-	RefusalCounter prometheus.Counter
+	Logger     *slog.Logger
+	Metrics    merge.StageMetrics
 	// AdoptionCounter counts the objects that were published from their footers.
 	AdoptionCounter prometheus.Counter
 }
@@ -65,19 +58,12 @@ type Publisher struct {
 	store       *catalog.Store
 	environment catalog.Environment
 	budget      *merge.Budget
-	rounds      roundQueues
-	resends     resendHistory
-	ledgers     ledgerBatches
 	packAges    packAges
 }
 
 // New returns a Publisher.
 func New(config Config) *Publisher {
-	return &Publisher{
-		config: config, store: config.Store, environment: config.Store.Environment(), budget: config.Budget,
-		rounds:  roundQueues{queues: map[string]*roundQueue{}},
-		ledgers: ledgerBatches{open: map[model.PartitionID]*ledgerBatch{}},
-	}
+	return &Publisher{config: config, store: config.Store, environment: config.Store.Environment(), budget: config.Budget}
 }
 
 // Publish merges level-0 objects, of any partitions, into tenant objects and adds those to the tenants' manifests. If
@@ -115,8 +101,6 @@ type publication struct {
 	// isFinal means that a forced compaction follows and no other
 	// publication, so the output should have the final form where it can.
 	isForced, isFinal bool
-	// isRound is set on the owner of a large tenant.
-	isRound bool
 	// isDeferred is set if the sections are deferred ones.
 	isDeferred bool
 	// published holds the ledgers at the start of the attempt.
@@ -160,18 +144,7 @@ func (p *publication) publishGroups(ctx context.Context, groups []tenantGroup) e
 }
 
 func (p *publication) publishObjects(ctx context.Context, objects []model.Level0Object) error {
-	var small, large []model.Level0Object
-	for _, object := range objects {
-		if object.ID.IsLargeTenantObject() {
-			large = append(large, object)
-		} else {
-			small = append(small, object)
-		}
-	}
-	if err := p.offerObjects(ctx, large); err != nil {
-		return err
-	}
-	groups := groupTenants(small, p.budget.GroupBytes)
+	groups := groupTenants(objects, p.budget.GroupBytes)
 	if p.isForced {
 		groups = p.delegateGroups(ctx, groups)
 	}
@@ -188,6 +161,18 @@ func (p *publication) publishObjects(ctx context.Context, objects []model.Level0
 		p.failures.Add(p.finishSource(ctx, source))
 	}
 	return p.failures.Err()
+}
+
+// finishSource records level-0 objects whose sections are all committed, and schedules their deletion.
+func (p *publication) finishSource(ctx context.Context, source catalog.Source) error {
+	if err := p.store.MarkPublished(ctx, source.Partition, source.IDs); err != nil {
+		return err
+	}
+	var keys []string
+	for id := range source.IDs.All() {
+		keys = append(keys, catalog.Level0Key(source.Partition, id))
+	}
+	return p.config.Collector.DeleteAfter(ctx, keys, p.config.DeletionDelay)
 }
 
 // publishGroup publishes each tenant of group, and records those that fail. It returns only errors of ctx.

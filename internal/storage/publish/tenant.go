@@ -80,9 +80,6 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
 		return sections, err
 	}
-	if p.isRound {
-		p.recheckRound(ctx, transaction, nil)
-	}
 	return remaining, nil
 }
 
@@ -113,13 +110,6 @@ func (p *publication) removeDamagedSections(ctx context.Context, sections []*lev
 // slice.
 func (p *publication) planMerge(ctx context.Context, transaction *catalog.Transaction, sections []*level0Section,
 ) (merge.Job, error) {
-	if p.isRound {
-		var inputs []merge.Input
-		for _, source := range sections[:min(len(sections), p.budget.GetRoundFanIn())] {
-			inputs = append(inputs, merge.Input{source.Section})
-		}
-		return newRoundJob(transaction, inputs), nil
-	}
 	job := merge.Job{Transaction: transaction, TimeRange: model.AllTime, Class: sched.Publish}
 	var inputBytes int64
 	for _, source := range sections {

@@ -46,7 +46,7 @@ func (s *Service) getReachableOwner(tenant string) (model.NodeID, error) {
 	return owner, nil
 }
 
-// reservationRequest without a Source only renews reservations, and gets the layout.
+// reservationRequest without a Source ends the reservation of SliceID, renews others, and gets the layout.
 type reservationRequest struct {
 	ownerRequest
 	SliceID    uint64         `cbor:"4,keyasint,omitempty"`
@@ -90,11 +90,11 @@ func (s *Service) serveReservation(ctx context.Context, request *reservationRequ
 				renewed.endTime = endTime
 			}
 		}
-		if len(source.IDs) == 0 {
+		if delete(state.reservations, request.SliceID); len(source.IDs) == 0 {
 			return
 		}
-		maps.DeleteFunc(state.reservations, func(id uint64, other *reservation) bool {
-			isOver := id == request.SliceID || !now.Before(other.endTime)
+		maps.DeleteFunc(state.reservations, func(_ uint64, other *reservation) bool {
+			isOver := !now.Before(other.endTime)
 			if !isOver && other.source.Partition == source.Partition {
 				source.IDs = source.IDs.Subtract(other.source.IDs)
 			}

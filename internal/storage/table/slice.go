@@ -73,8 +73,8 @@ func (s *Service) PublishSlice(ctx context.Context, tenant string, source catalo
 	reservedIDs, err := slice.Source.IDs, error(nil)
 	if len(reservedIDs) == 0 {
 		err = s.environment.Sleep(ctx, refusalDelay)
-	} else {
-		err = slice.writeUntilCommitted(ctx, write)
+	} else if err = slice.writeUntilCommitted(ctx, write); err != nil {
+		slice.releaseRecords(ctx)
 	}
 	if omittedCount := source.IDs.Len() - reservedIDs.Len(); err == nil && omittedCount > 0 {
 		s.metrics.omittedRecords.Add(float64(omittedCount))
@@ -92,6 +92,13 @@ func (l *Slice) reserveRecords(ctx context.Context) error {
 		l.Source.IDs = reply.IDs
 		return err
 	})
+}
+
+// releaseRecords lets a peer take over at once. If it fails, the reservation expires.
+func (l *Slice) releaseRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
+	_, _ = l.service.sendReservation(ctx, reservationRequest{ownerRequest: ownerRequest{Tenant: l.tenant}, SliceID: l.open.id})
 }
 
 func (l *Slice) writeUntilCommitted(ctx context.Context, write func(context.Context, *Slice) error) error {

@@ -83,13 +83,7 @@ func (s *fakeStorage) Publish(_ context.Context, objects []model.Level0Object) e
 	return nil
 }
 
-func (*fakeStorage) ExpeditePublication(context.Context, []model.Level0Object) error { return nil }
-
 func (*fakeStorage) PublishSlice(context.Context, model.PartitionID, []*replica.Record, func()) error {
-	return errors.ErrUnsupported
-}
-
-func (*fakeStorage) PublishRecords(context.Context, model.PartitionID, []*replica.Record, bool) error {
 	return errors.ErrUnsupported
 }
 

@@ -175,23 +175,6 @@ func (p *partition) Publish(objects []model.Level0Object, done func(error)) {
 	}, done)
 }
 
-func (p *partition) ExpeditePublication(objects []model.Level0Object) {
-	runAction(p, "expedite_publication", fetchTimeout, func(ctx context.Context) error {
-		_ = p.ingester.config.Storage.ExpeditePublication(ctx, objects) // The publication itself reports a failed owner.
-		return nil
-	}, func(error) {})
-}
-
-// PublishRecords has a timeout that no slow round reaches, because the flush that follows it would repeat the round's work.
-func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
-	runAction(p, "publish_records", flushTimeout, func(ctx context.Context) error {
-		if err := p.prepareRetiredRecords(ctx, records); err != nil {
-			return err
-		}
-		return p.announcePublication(ctx, p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent))
-	}, done)
-}
-
 func (p *partition) PublishSlice(records []*replica.Record, onUpload func(), done func(error)) {
 	runAction(p, "publish_slice", flushTimeout, func(ctx context.Context) error {
 		if err := p.prepareRetiredRecords(ctx, records); err != nil {
@@ -233,7 +216,7 @@ func runOperation[Result any](p *partition, name string, timeout time.Duration, 
 		defer cancel()
 		result, err := operation(ctx)
 		_, isPublished := errors.AsType[*replica.PublishedRecordsError](err)
-		if err != nil && i.background.Err() == nil && !isPublished && !errors.Is(err, replica.ErrBatchTooLarge) && !errors.Is(err, replica.ErrRoundsLag) {
+		if err != nil && i.background.Err() == nil && !isPublished && !errors.Is(err, replica.ErrBatchTooLarge) {
 			i.config.Logger.Warn("replica operation failed and will be retried", "operation", name, "partition", p.members.ID, "error", err)
 			i.metrics.failures.WithLabelValues(name).Inc()
 		}

@@ -64,7 +64,7 @@ func (p *partition) announcePublication(ctx context.Context, publishError error)
 }
 
 // prepareRetiredRecords does nothing for a listed partition. The other replicas of a retired one have usually published records long ago.
-// Its error is a *replica.PublishedRecordsError, with which a flush drops records, and a round or a slice yields to one.
+// Its error is a *replica.PublishedRecordsError, with which a flush drops records, and a slice yields to one.
 func (p *partition) prepareRetiredRecords(ctx context.Context, records []*replica.Record) error {
 	prepare := p.ingester.config.PrepareRetiredRecords
 	if prepare == nil || p.isListed() {

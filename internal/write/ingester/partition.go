@@ -106,7 +106,9 @@ func (p *partition) requestEarlyFlush() {
 	if p.cancelEarlyFlush != nil {
 		p.cancelEarlyFlush()
 	}
-	p.replica.FallBackToLevel0(p.ingester.config.Disk.GetFault() != nil)
+	if p.ingester.config.Disk.GetFault() != nil {
+		p.replica.ReportDiskFault()
+	}
 	p.cancelEarlyFlush, p.earlyFlushTime = p.replica.RequestFlush(func() {}), p.Now()
 }
 

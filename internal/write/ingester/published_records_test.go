@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 )
 
-// A round and a flush can take the same record without any fault.
+// A slice and a flush can take the same record without any fault.
 func TestFlushOfPublishedRecordsIsNoFailure(t *testing.T) {
 	c := newTestCluster(t, 0)
 	c.storage.hasPublishedAll.Store(true)

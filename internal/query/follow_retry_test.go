@@ -13,7 +13,13 @@ import (
 )
 
 // publishDensely publishes a partition, and rewrites the new objects by a merge of class that omits the copies of checked entries.
+// For sched.Round it publishes a slice instead.
 func (f *followTest) publishDensely(partition int, class sched.Class) {
+	if class == sched.Round {
+		f.startTables()
+		f.publishRecords(model.PartitionID(partition))
+		return
+	}
 	f.flushAll(300)
 	f.publishPartition(partition)
 	f.rewriteObjects(merge.Job{TimeRange: model.AllTime, IsDense: true, Class: class}, func(manifest *catalog.Manifest) []catalog.Object {
@@ -22,7 +28,7 @@ func (f *followTest) publishDensely(partition int, class sched.Class) {
 }
 
 func TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject(t *testing.T) {
-	for name, class := range map[string]sched.Class{"round": sched.Round, "compaction": sched.Compaction} {
+	for name, class := range map[string]sched.Class{"slice": sched.Round, "compaction": sched.Compaction} {
 		for _, lastStep := range []string{"", " and final form"} {
 			t.Run(name+lastStep, func(t *testing.T) {
 				f := newFollowTest(t)
@@ -42,7 +48,7 @@ func TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject(t *testing.T) {
 	}
 }
 
-// storeDroppedRetry stores an attempt from before the Follower, and then a retry that a round drops as a copy.
+// storeDroppedRetry stores an attempt from before the Follower, and then a retry that a slice makes spare.
 func (f *followTest) storeDroppedRetry(number int64) {
 	f.pushLine(0, -time.Second.Microseconds(), number)
 	f.publishDensely(0, sched.Round)

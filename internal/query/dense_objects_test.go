@@ -23,7 +23,9 @@ func (c *testCluster) rewriteObjects(job merge.Job, selectObjects func(*catalog.
 	if len(job.Replaced) == 0 {
 		return
 	}
-	job.Inputs = []merge.Input{merge.NewInput(job.Replaced)}
+	if job.Inputs = []merge.Input{merge.NewInput(job.Replaced)}; job.Operation == merge.OperationMerge {
+		job.Inputs = merge.NewInputs(merge.GroupSortedRuns(job.Replaced))
+	}
 	output := mustSucceed(merge.New(merge.Config{
 		Store: store, Budget: merge.NewBudget(1 << 30), PartCounter: prometheus.NewCounter(prometheus.CounterOpts{Name: "parts"}),
 		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", false }, CacheObject: func(string, []byte, block.SearchPrefix) {},
@@ -32,7 +34,7 @@ func (c *testCluster) rewriteObjects(job merge.Job, selectObjects func(*catalog.
 	c.withLock(func() { c.publishCount++ })
 }
 
-func TestRoundsAndJoinsChangeNoResult(t *testing.T) {
+func TestDenseMergesAndJoinsChangeNoResult(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(12) {
@@ -52,7 +54,7 @@ func TestRoundsAndJoinsChangeNoResult(t *testing.T) {
 				w.publishPartition(partition)
 			}
 			for range 12 {
-				w.rewriteObjects(merge.Job{TimeRange: model.AllTime, IsDense: true, Class: sched.Round}, func(manifest *catalog.Manifest) []catalog.Object {
+				w.rewriteObjects(merge.Job{TimeRange: model.AllTime, IsDense: true, Class: sched.Compaction}, func(manifest *catalog.Manifest) []catalog.Object {
 					for _, object := range mustSucceed(manifest.ListObjects(t.Context(), model.AllTime)) {
 						if !object.IsDense {
 							return []catalog.Object{object}

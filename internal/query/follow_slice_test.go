@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
@@ -16,12 +15,12 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/table"
+	"ringlog/internal/storage/table/tabletest"
 	"ringlog/internal/version"
 )
 
-func (f *followTest) ListReplicas(model.PartitionID) []model.NodeID { return []model.NodeID{"replica"} }
-
-func (f *followTest) FetchRecords(_ context.Context, _ []model.NodeID, partition model.PartitionID, ids []model.ID) (replica.Fetched, error) {
+func (f *followTest) readRecords(_ context.Context, partition model.PartitionID, ids []model.ID) (replica.Fetched, error) {
 	payload, err := f.ReadRecord(partition, ids[0], nil)
 	return replica.Fetched{Records: []replica.FetchedRecord{{Header: replica.Header{ID: ids[0]}, Payload: payload}}}, err
 }
@@ -29,12 +28,22 @@ func (f *followTest) FetchRecords(_ context.Context, _ []model.NodeID, partition
 // makeTenantLarge applies to all later records.
 func (f *followTest) makeTenantLarge() {
 	f.sequence += model.LargeTenantSequence
-	f.compactor = compactor.New(compactor.Config{
-		Store: catalog.NewStore(catalog.Config{Bucket: f.store, IsFeatureActive: func(version.Feature) bool { return true }}), Replicas: f, RoundInterval: time.Microsecond, Logger: slog.New(slog.DiscardHandler),
-	})
+	f.startTables()
 }
 
-// publishRecords commits the partition's records in a round, and releases them.
+// startTables replaces the compactor by one that publishes slices, unless it has done so before.
+func (f *followTest) startTables() {
+	if f.tables != nil {
+		return
+	}
+	store := catalog.NewStore(catalog.Config{Bucket: f.store, IsFeatureActive: func(version.Feature) bool { return true }})
+	f.compactor = compactor.New(compactor.Config{
+		Store: store, ReadRecords: f.readRecords, GetTables: func() *table.Service { return f.tables }, Logger: slog.New(slog.DiscardHandler),
+	})
+	f.tables = tabletest.NewService(store, table.DefaultHorizon, f.compactor.CommitSlices)
+}
+
+// publishRecords commits the partition's records in a slice, and releases them.
 func (f *followTest) publishRecords(partition model.PartitionID) {
 	var records []*replica.Record
 	for _, listed := range mustSucceed(f.List(f.t.Context(), testTenant, model.AllTime, 1<<20, nil)).Records {
@@ -45,7 +54,7 @@ func (f *followTest) publishRecords(partition model.PartitionID) {
 		}
 	}
 	if len(records) > 0 {
-		mustSucceed(0, f.compactor.PublishRecords(f.t.Context(), partition, records, true))
+		mustSucceed(0, f.compactor.PublishSlice(f.t.Context(), partition, records, func() {}))
 	}
 	f.withLock(func() {
 		for _, record := range records {
@@ -79,14 +88,14 @@ func TestFollowerNeedsNoObjectForPublishedRecordsThatItHasRead(t *testing.T) {
 	f.requireLines(f.pushRange(0, 3, 2)...)
 }
 
-func TestFollowerModelWithRoundsOfRecords(t *testing.T) {
+func TestFollowerModelWithSlices(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range *followSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newFollowModel(t, seed, seed%4 < 2)
-			m.hasRounds = true
+			m.hasSlices = true
 			m.makeTenantLarge()
 			m.runSteps(seed%8 < 4)
 		})

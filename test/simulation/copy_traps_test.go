@@ -10,38 +10,34 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
-	"ringlog/internal/storage/flush"
-	"ringlog/internal/storage/publish"
 	"ringlog/internal/storage/repair"
 )
 
-// These tests script the counterexamples of publishing in rounds. They flush and offer sections themselves, so that they
-// can choose each round's owner.
+// These tests script the counterexamples of checked objects. They cut their slices themselves, so that they can choose each flusher.
 
-// flushSection uploads entries, which count as acknowledged, as a level-0 object of a large tenant.
-func (s *trap) flushSection(entries ...*entry) (object model.Level0Object) {
-	var payloads [][]byte
-	for _, e := range entries {
-		payloads = append(payloads, e.payload)
-		e.isUploaded = true
-		e.isAcknowledged = true
+// newSliceJob returns the publication of entries, which count as acknowledged, in one slice.
+func (s *trap) newSliceJob(entries ...*entry) func(*compactor.Compactor) error {
+	if s.scriptedRecords == nil {
+		s.scriptedRecords = map[model.ID][]byte{}
 	}
-	id := model.ID{Writer: s.drawIncarnation(), Sequence: model.LargeTenantSequence + 1}
-	input := []flush.TenantRecords{{Tenant: "a", Read: func() ([][]byte, error) { return payloads, nil }}}
-	object, err := s.nodes[s.a].storage.Flush(context.Background(), s.partition.ID, id, input)
-	s.checkError(err)
-	return object
+	var records []*replica.Record
+	writer := s.drawIncarnation()
+	for index, e := range entries {
+		id := model.ID{Writer: writer, Sequence: model.LargeTenantSequence + 1 + uint64(index)}
+		s.scriptedRecords[id], e.isUploaded, e.isAcknowledged = e.payload, true, true
+		records = append(records, &replica.Record{Header: replica.Header{ID: id, Tenant: "a", TimeRange: model.AllTime}})
+	}
+	return func(storage *compactor.Compactor) error {
+		return storage.PublishSlice(context.Background(), s.partition.ID, records, func() {})
+	}
 }
 
-// startRound offers entries to the node on host. The result waits for the end of the round.
-func (s *trap) startRound(host int, entries ...*entry) (wait func()) {
-	offer := publish.Offer{Objects: []model.Level0Object{s.flushSection(entries...)}}
-	return s.startOnNode(host, func(storage *compactor.Compactor) error {
-		_, err := storage.HandleOffer(context.Background(), offer)
-		return err
-	})
+// startSlice publishes entries on host. The result waits for the commit.
+func (s *trap) startSlice(host int, entries ...*entry) (wait func()) {
+	return s.startOnNode(host, s.newSliceJob(entries...))
 }
 
 func (s *trap) startCompaction(host int) (wait func()) {
@@ -82,11 +78,9 @@ func (s *trap) pauseAfterUpload(host int) (resume func()) {
 	return func() { isResumed = true }
 }
 
-// newRoundTrap returns a cluster in which each owner builds its parts itself.
-func newRoundTrap(t *testing.T) *trap {
-	s := newTrap(t, 3)
-	s.unhealthyRate = 1
-	return s
+// newScriptedTrap returns a cluster with tables, whose own records are those of small tenants.
+func newScriptedTrap(t *testing.T) *trap {
+	return newConfiguredTrap(t, 3, func(w *world) { w.usesSlices, w.unhealthyRate = true, 1 })
 }
 
 // requireEntryCounts checks the manifest, and the numbers of entries in its checked and in its unchecked objects, without the spare ones.
@@ -106,49 +100,51 @@ func (s *trap) requireEntryCounts(checkedCount, uncheckedCount int64) {
 	}
 }
 
-// e is published, resent to another partition, and offered again.
-func TestT7RoundChecksNoPublishedEntry(t *testing.T) {
-	s := newRoundTrap(t)
+// e is published, resent to another partition, and sliced again.
+func TestT7SliceChecksNoPublishedEntry(t *testing.T) {
+	s := newScriptedTrap(t)
 	e := s.addEntry("a")
-	s.startRound(s.a, e)()
-	s.startRound(s.a, s.newLaterCopy(e), s.addEntry("a"))()
+	s.startSlice(s.a, e)()
+	s.startSlice(s.a, s.newLaterCopy(e), s.addEntry("a"))()
 	s.requireEntryCounts(2, 0)
 }
 
-// Two owners build e from two sections. Neither sees an overlapping object, and both commit.
-func TestT8SecondOwnerProbesAgain(t *testing.T) {
-	s := newRoundTrap(t)
+// Two flushers have e, and the first pauses after its upload.
+func TestT8ConcurrentSlicesCheckAnEntryOnce(t *testing.T) {
+	s := newScriptedTrap(t)
 	e := s.addEntry("a")
-	waitForFirst := s.startRound(s.a, e, s.addEntry("a"))
+	waitForFirst := s.startSlice(s.a, e, s.addEntry("a"))
 	resume := s.pauseAfterUpload(s.a)
-	s.startRound(s.b, e)()
+	waitForSecond := s.startSlice(s.b, e)
+	s.runFor(3 * time.Second)
 	resume()
 	waitForFirst()
+	waitForSecond()
 	s.requireEntryCounts(2, 0)
 }
 
-// The objects of two owners overlap but share no entry, so the second one is checked without another upload.
-func TestOverlappingRoundsWriteEachEntryOnce(t *testing.T) {
-	s := newRoundTrap(t)
+// The objects of two flushers overlap but share no entry, so the second one is checked without another upload.
+func TestOverlappingSlicesWriteEachEntryOnce(t *testing.T) {
+	s := newScriptedTrap(t)
 	var sections [2][]*entry
 	for index := range 20 {
 		sections[index%2] = append(sections[index%2], s.addEntry("a"))
 		s.runFor(time.Millisecond)
 	}
-	waitForFirst := s.startRound(s.a, sections[0]...)
+	waitForFirst := s.startSlice(s.a, sections[0]...)
 	resume := s.pauseAfterUpload(s.a)
-	s.startRound(s.b, sections[1]...)()
+	s.startSlice(s.b, sections[1]...)()
 	resume()
 	waitForFirst()
 	s.requireEntryCounts(20, 0)
 	if uploads := slices.DeleteFunc(s.listKeys("tenants/a/"), func(key string) bool { return !strings.HasSuffix(key, ".data") }); len(uploads) != 2 {
-		t.Errorf("the data objects are %v, expected one of each owner", uploads)
+		t.Errorf("the data objects are %v, expected one of each flusher", uploads)
 	}
 }
 
-// A section spans several time windows. Another one has the same time range, and is offered after its commit.
-func TestT9SectionsAreCommittedWholeAndByID(t *testing.T) {
-	s := newRoundTrap(t)
+// A slice has the time range of one that is committed already.
+func TestT9RecordsAreCommittedWholeAndByID(t *testing.T) {
+	s := newScriptedTrap(t)
 	var sections [2][]*entry
 	for range 2 {
 		s.runFor(20 * time.Second)
@@ -157,41 +153,42 @@ func TestT9SectionsAreCommittedWholeAndByID(t *testing.T) {
 		}
 	}
 	for _, entries := range sections {
-		s.startRound(s.a, entries...)()
+		s.startSlice(s.a, entries...)()
 	}
 	s.requireEntryCounts(4, 0)
 }
 
-// A round uploads e and never commits. A later round must not take the upload for a published copy.
-func TestT10UncommittedUploadIsNotProbed(t *testing.T) {
-	s := newRoundTrap(t)
+// A flusher uploads e and dies. A later slice must not take the upload for a published copy.
+func TestT10UncommittedUploadIsNoHolder(t *testing.T) {
+	s := newScriptedTrap(t)
 	e := s.addEntry("a")
-	s.startRound(s.a, e)
+	s.startSlice(s.a, e)
 	s.pauseAfterUpload(s.a)
-	s.startRound(s.b, e)()
+	s.restartOn(s.a, s.nodes[s.a].disk)
+	s.startSlice(s.b, e)()
 	s.requireEntryCounts(1, 0)
 }
 
 // The resend of e is published first. The original must stay, because it decides the order of equal timestamps.
 func TestT11EarlierCopyIsKept(t *testing.T) {
-	s := newRoundTrap(t)
+	s := newScriptedTrap(t)
 	e := s.addEntry("a")
-	s.startRound(s.a, s.newLaterCopy(e))()
-	s.startRound(s.a, e)()
-	s.requireEntryCounts(1, 1)
+	s.startSlice(s.a, s.newLaterCopy(e))()
+	s.startSlice(s.a, e)()
+	s.requireEntryCounts(1, 0)
 	s.startCompaction(s.a)()
 	s.requireEntryCounts(1, 0)
 }
 
-// A compaction merges an unchecked e with a checked object. Meanwhile, a round commits another copy of e as checked.
+// A compaction merges an unchecked e with a checked object. Meanwhile, a slice commits another copy of e as checked.
 func TestT14MergeOfUncheckedInputNeedsAProbe(t *testing.T) {
-	s := newRoundTrap(t)
+	s := newScriptedTrap(t)
 	s.publishEntry()
-	s.startRound(s.a, s.addEntry("a"))()
+	s.startSlice(s.a, s.addEntry("a"))()
 	s.requireEntryCounts(1, 1)
 	waitForCompaction := s.startCompaction(s.a)
 	resume := s.pauseAfterUpload(s.a)
-	s.startRound(s.b, s.entries[0])()
+	s.startSlice(s.b, s.entries[0])()
 	resume()
 	waitForCompaction()
 	s.requireEntryCounts(2, 0)
