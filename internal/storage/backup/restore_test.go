@@ -106,15 +106,17 @@ func (b *servedBucket) interruptAtEachWrite(command func() error) {
 	b.t.Fatalf("the repetitions make no progress; without a fault, the command returns %v", command())
 }
 
-// countDistinctObjects counts the attempts to write one version of a settings page once. Each has a random suffix.
+// countDistinctObjects counts the attempts to write one version of a settings page once. Each has a random suffix. It reads no object,
+// since a DELETE that the interrupted command has canceled may still apply.
 func (b *servedBucket) countDistinctObjects() int {
 	names := map[string]bool{}
-	for key := range readObjects(b.t, b) {
-		if strings.HasPrefix(key, "settings/page-") {
-			key = key[:strings.LastIndex(key, "-")]
+	requireErrorIs(b.t, b.List(b.t.Context(), "", func(info bucket.ObjectInfo) error {
+		if strings.HasPrefix(info.Key, "settings/page-") {
+			info.Key = info.Key[:strings.LastIndex(info.Key, "-")]
 		}
-		names[key] = true
-	}
+		names[info.Key] = true
+		return nil
+	}), nil)
 	return len(names)
 }
 
