@@ -9,7 +9,9 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
+	"ringlog/internal/prefetch"
 	"ringlog/internal/replica"
 	"ringlog/internal/sched"
 	"ringlog/internal/sched/checkpoint"
@@ -83,6 +85,8 @@ func (m *localMerge) writeSlice(ctx context.Context) error {
 			indexesByRun[run] = append(indexesByRun[run], uint32(index))
 		}
 	}
+	// Final blocks take about half the bytes of their records. Growth by append would copy them five times.
+	w.buffer = bufferpool.Get(int(min(SumInputBytes(m.Inputs)*2/3, m.budget.ObjectBytes)))
 	placementKey := m.findOwnPlacementKey(m.Inputs[0][0].Summary.Tenant)
 	for _, run := range slices.SortedFunc(maps.Keys(indexesByRun), func(a, b sliceRun) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.day, b.day))
@@ -103,6 +107,7 @@ func (m *localMerge) writeSlice(ctx context.Context) error {
 	if err := m.sendUploadBatch(ctx); err != nil {
 		return err
 	}
+	bufferpool.Put(w.buffer)
 	for index, object := range m.output.Objects {
 		object.IsSealed = isFinishedSpareObject(&object)
 		m.slice.AddObject(object, w.objectRows[index], w.objectArrivals[index])
@@ -115,25 +120,48 @@ func (m *localMerge) writeSlice(ctx context.Context) error {
 func (w *sliceWriter) computeRows(ctx context.Context) error {
 	sorter := w.sorter
 	w.entries, w.rows = make([]sortedEntry, 0, len(sorter.entries)), make([]table.Row, 0, len(sorter.entries))
+	for streamIndex, stream := range sorter.streams {
+		for _, index := range sorter.sortEntries(stream.indexes) {
+			w.entries = append(w.entries, sortedEntry{uint32(streamIndex), index})
+		}
+		if err := w.slot.Checkpoint(ctx); err != nil {
+			return err
+		}
+	}
 	var hasher table.Hasher
 	var key model.StreamKey
-	for streamIndex, stream := range sorter.streams {
-		key = append(key[:0], stream.key...)
-		hasher.SetKey(key)
-		for _, index := range sorter.sortEntries(stream.indexes) {
-			w.entries, w.rows = append(w.entries, sortedEntry{uint32(streamIndex), index}), append(w.rows, hasher.ComputeRow(&sorter.entries[index]))
-			if len(w.rows)%rowsPerCheckpoint == 0 {
-				if err := w.slot.Checkpoint(ctx); err != nil {
-					return err
-				}
+	for position, sorted := range w.entries {
+		w.prefetchEntries(position)
+		if position == 0 || sorted.stream != w.entries[position-1].stream {
+			key = append(key[:0], sorter.streams[sorted.stream].key...)
+			hasher.SetKey(key)
+		}
+		if hasher.AddEntry(&sorter.entries[sorted.index]) {
+			w.rows = append(w.rows, hasher.TakeRows()...)
+		}
+		if position%rowsPerCheckpoint == 0 {
+			if err := w.slot.Checkpoint(ctx); err != nil {
+				return err
 			}
 		}
 	}
+	w.rows = append(w.rows, hasher.TakeRows()...)
 	return nil
 }
 
-// rowsPerCheckpoint takes about a tenth of a millisecond for ordinary lines.
+// rowsPerCheckpoint takes under a tenth of a millisecond for ordinary lines.
 const rowsPerCheckpoint = 64
+
+// prefetchEntries starts to load what soon follows position in w.entries. The sorter holds the entries in the order of
+// their records, so each would otherwise wait for memory twice: for its fields, and then for its line.
+func (w *sliceWriter) prefetchEntries(position int) {
+	const lineDistance, entryDistance, maxLineBytes = 3, 8, 2 << 10
+	if position+entryDistance < len(w.entries) {
+		prefetch.LoadElement(w.sorter.entries, w.entries[position+entryDistance].index)
+		line := w.sorter.entries[w.entries[position+lineDistance].index].Line
+		prefetch.LoadBytes(line[:min(len(line), maxLineBytes)])
+	}
+}
 
 // sortedEntry holds indexes of recordSorter.streams and recordSorter.entries.
 type sortedEntry struct{ stream, index uint32 }
@@ -149,6 +177,7 @@ func (w *sliceWriter) writeObject(ctx context.Context, template catalog.Object, 
 		stream := w.entries[indexes[0]].stream
 		run.Key, run.Entries = append(run.Key[:0], w.sorter.streams[stream].key...), run.Entries[:0]
 		for size := 0; size < sortedRunBytes && len(indexes) > 0 && w.entries[indexes[0]].stream == stream; indexes = indexes[1:] {
+			w.prefetchEntries(int(indexes[0]))
 			entry := &w.sorter.entries[w.entries[indexes[0]].index]
 			run.Entries, rows = append(run.Entries, *entry), append(rows, w.rows[indexes[0]])
 			arrivals = arrivals.Union(model.TimeRange{Min: entry.Arrival, Max: entry.Arrival})

@@ -251,6 +251,8 @@ func BenchmarkComputeRow(b *testing.B) {
 	hasher.SetKey(model.StreamKey("key"))
 	entry := model.Entry{Line: make([]byte, 1500)}
 	for b.Loop() {
-		hasher.ComputeRow(&entry)
+		if hasher.AddEntry(&entry) {
+			hasher.TakeRows()
+		}
 	}
 }

@@ -4,13 +4,13 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"hash"
 	"maps"
 	"math"
 	"math/bits"
 	"slices"
 	"time"
 
+	"ringlog/internal/batchsha"
 	"ringlog/internal/block"
 	"ringlog/internal/model"
 )
@@ -39,68 +39,85 @@ func GetSecond(timestamp int64) int64 {
 // Hasher computes rows. The zero value is ready, and serves one goroutine. Nodes compare each other's digests, so the
 // hashed bytes can change only together with the IDs of the RPC methods.
 type Hasher struct {
-	hash hash.Hash
+	batch batchsha.Batch
+	// pending holds the rows of batch, without their digests.
+	pending []Row
 	// fields begins with the digest of the stream key, so that the cost of a row does not depend on the labels.
 	fields []byte
-	sum    [sha256.Size]byte
 	key    model.StreamKey
+	// indexes holds the index in its block of each of pending, for VisitBlockRows.
+	indexes []uint32
 }
 
-// SetKey selects the stream of the following calls of ComputeRow.
+// SetKey selects the stream of the following calls of AddEntry.
 func (h *Hasher) SetKey(key model.StreamKey) {
-	if h.hash == nil {
-		h.hash = sha256.New()
-	}
-	h.sum = sha256.Sum256(key)
-	h.fields = append(h.fields[:0], h.sum[:]...)
+	digest := sha256.Sum256(key)
+	h.fields = append(h.fields[:0], digest[:]...)
 }
 
-// ComputeRow returns the row of entry, which has its line, metadata and identity.
-func (h *Hasher) ComputeRow(entry *model.Entry) Row {
+// AddEntry copies entry, which has its line, metadata and identity. If it returns true, TakeRows is due, and takes
+// about a tenth of a millisecond.
+func (h *Hasher) AddEntry(entry *model.Entry) (isFull bool) {
 	h.fields = binary.LittleEndian.AppendUint64(h.fields[:sha256.Size], uint64(entry.Timestamp))
 	h.fields = binary.LittleEndian.AppendUint64(h.fields, entry.Origin)
 	h.fields = binary.LittleEndian.AppendUint32(h.fields, entry.Occurrence)
 	h.fields = binary.LittleEndian.AppendUint32(h.fields, uint32(len(entry.Metadata)))
-	h.hash.Reset()
-	h.hash.Write(h.fields)
-	h.hash.Write(entry.Metadata)
-	h.hash.Write(entry.Line)
-	return Row{Second: GetSecond(entry.Timestamp), Digest: Digest(h.hash.Sum(h.sum[:0])), Level: entry.Level}
+	h.batch.AddMessage(h.fields, entry.Metadata, entry.Line)
+	h.pending = append(h.pending, Row{Second: GetSecond(entry.Timestamp), Level: entry.Level})
+	return h.batch.IsFull()
+}
+
+// TakeRows returns the rows of the entries that were added since its last call. They are valid until the next AddEntry.
+func (h *Hasher) TakeRows() []Row {
+	rows := h.pending
+	for index, digest := range h.batch.ComputeDigests() {
+		rows[index].Digest = Digest(digest[:])
+	}
+	h.pending = rows[:0]
+	return rows
 }
 
 // AppendRows appends the row of each entry of run.
 func (h *Hasher) AppendRows(rows []Row, run model.Run) []Row {
 	h.SetKey(run.Key)
 	for index := range run.Entries {
-		rows = append(rows, h.ComputeRow(&run.Entries[index]))
+		if h.AddEntry(&run.Entries[index]) {
+			rows = append(rows, h.TakeRows()...)
+		}
 	}
-	return rows
+	return append(rows, h.TakeRows()...)
 }
 
 // VisitBlockRows calls visit with the index and the row of each selected entry of a block.
 func (h *Hasher) VisitBlockRows(scanned *block.Rows, checkpoint func() error, visit func(index uint32, row Row)) error {
-	const bytesPerCheckpoint, entryOverheadBytes = 256 << 10, 128
+	const keyBytesPerCheckpoint = 256 << 10
 	if err := scanned.Load(block.PartLines | block.PartMetadata | block.PartIdentity); err != nil {
 		return err
 	}
-	hashedBytes := 0
+	keyBytes := 0
+	visitPending := func() {
+		for position, row := range h.TakeRows() {
+			visit(h.indexes[position], row)
+		}
+		h.indexes, keyBytes = h.indexes[:0], 0
+	}
 	for spanIndex, span := range scanned.Spans {
 		if spanIndex == 0 || span.Stream != scanned.Spans[spanIndex-1].Stream {
 			h.key = scanned.AppendKey(h.key[:0], span.Stream)
 			h.SetKey(h.key)
-			hashedBytes += len(h.key)
+			keyBytes += len(h.key)
 		}
 		for index := span.From; index < span.To; index++ {
 			entry := scanned.GetEntry(index)
-			visit(index, h.ComputeRow(&entry))
-			if hashedBytes += entryOverheadBytes + len(entry.Line) + len(entry.Metadata); hashedBytes >= bytesPerCheckpoint {
+			if h.indexes = append(h.indexes, index); h.AddEntry(&entry) || keyBytes >= keyBytesPerCheckpoint {
+				visitPending()
 				if err := checkpoint(); err != nil {
 					return err
 				}
-				hashedBytes = 0
 			}
 		}
 	}
+	visitPending()
 	return nil
 }
 
