@@ -1,5 +1,6 @@
 //go:build !purego
 
+//nolint:unused // The assembly uses the tables.
 package batchsha
 
 import (

@@ -50,7 +50,9 @@ type sortedStream struct {
 
 func newRecordSorter(entryCount int64) *recordSorter {
 	return &recordSorter{
-		entries: make([]model.Entry, 0, entryCount), entryStreams: make([]uint32, 0, entryCount), streamIndexes: map[string]uint32{},
+		entries: make([]model.Entry, 0, entryCount), entryStreams: make([]uint32, 0, entryCount),
+		// A growing map would hash each key again, after it has left the CPU cache.
+		streamIndexes: make(map[string]uint32, entryCount/2),
 	}
 }
 
