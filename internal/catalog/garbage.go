@@ -5,19 +5,27 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
+	"strconv"
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/model"
 )
 
-// maxReferencesPerPass bounds the hashes of referenced IDs in memory to 16 MiB. A larger manifest is compared with the
-// bucket in several passes, each for the hashes with one remainder.
-const maxReferencesPerPass = 1 << 21
+const (
+	// maxParallelTreeReads bounds the pages that a collection holds at once.
+	maxParallelTreeReads = 16
+	// maxSeparateEpochs is the number of open epochs up to which each gets a listing of its own.
+	maxSeparateEpochs = 8
+)
 
 // listTenantObjects calls visit for each stored data object or page of the tenant.
 func (s *Store) listTenantObjects(ctx context.Context, tenant string, visit func(ObjectID, bucket.ObjectInfo) error) error {
-	return s.bucket.List(ctx, formatTenantPrefix(tenant), func(info bucket.ObjectInfo) error {
+	return s.listObjectsByPrefix(ctx, tenant, "", visit)
+}
+
+// listObjectsByPrefix is listTenantObjects for the keys whose last component starts with prefix.
+func (s *Store) listObjectsByPrefix(ctx context.Context, tenant, prefix string, visit func(ObjectID, bucket.ObjectInfo) error) error {
+	return s.bucket.List(ctx, formatTenantPrefix(tenant)+prefix, func(info bucket.ObjectInfo) error {
 		if id, isValid := parseObjectKey(tenant, info.Key); isValid {
 			return visit(id, info)
 		}
@@ -25,48 +33,83 @@ func (s *Store) listTenantObjects(ctx context.Context, tenant string, visit func
 	})
 }
 
+// referenceSet holds the IDs to which a manifest refers, in 8 bytes each. Those are hashes with a new seed, so a collision can
+// only hide an unreferenced object from one set.
+type referenceSet struct {
+	seed   maphash.Seed
+	hashes []uint64
+}
+
+// readReferences reads all pages of m, the newest first, since those are the first to be replaced and deleted.
+func (m *Manifest) readReferences(ctx context.Context) (referenceSet, error) {
+	tree := &m.snapshot.Value.Tree
+	// The spare capacity is for pages.
+	set := referenceSet{maphash.MakeSeed(), make([]uint64, 0, tree.summarize().ObjectCount*33/32)}
+	var unread []pageReference
+	for pages := []*page{tree}; len(pages) > 0; {
+		for _, content := range pages {
+			for index := range content.Objects {
+				set.hashes = append(set.hashes, maphash.Comparable(set.seed, content.Objects[index].ID))
+			}
+			for _, child := range content.Children {
+				set.hashes, unread = append(set.hashes, maphash.Comparable(set.seed, child.ID)), append(unread, child)
+			}
+		}
+		pages = make([]*page, min(len(unread), maxParallelTreeReads))
+		batch := unread[len(unread)-len(pages):]
+		if err := m.store.environment.RunUntilError(ctx, len(batch), len(batch)+1, func(ctx context.Context, index int) (err error) {
+			pages[index], err = m.store.readPage(ctx, batch[index].ID.formatKey(m.tenant, pageSuffix))
+			return err
+		}); err != nil {
+			return set, err
+		}
+		unread = unread[:len(unread)-len(batch)]
+	}
+	slices.Sort(set.hashes)
+	return set, nil
+}
+
+// selectUnreferenced returns a visitor of a listing that passes the objects outside s to visit.
+func (s referenceSet) selectUnreferenced(visit func(ObjectID, bucket.ObjectInfo) error) func(ObjectID, bucket.ObjectInfo) error {
+	return func(id ObjectID, info bucket.ObjectInfo) error {
+		if _, isReferenced := slices.BinarySearch(s.hashes, maphash.Comparable(s.seed, id)); isReferenced {
+			return nil
+		}
+		return visit(id, info)
+	}
+}
+
 // ListUnreferenced calls visit for each stored data object or page of the tenant that m does not refer to. This
 // includes the objects of transactions in progress, so the result is not safe to delete; see CollectGarbage.
-//
-// It compares 64-bit hashes with a new seed, so a collision can only omit an unreferenced object from one call.
 func (m *Manifest) ListUnreferenced(ctx context.Context, visit func(ObjectID, bucket.ObjectInfo) error) error {
-	tree, seed := &m.snapshot.Value.Tree, maphash.MakeSeed()
-	objectCount := uint64(tree.summarize().ObjectCount)
-	passCount := objectCount/maxReferencesPerPass + 1
-	// The spare capacity is for pages, and for passes that are larger than the mean.
-	referenced := make([]uint64, 0, objectCount/passCount*33/32)
-	for pass := range passCount {
-		referenced = referenced[:0]
-		addReference := func(id ObjectID) {
-			if hash := maphash.Comparable(seed, id); hash%passCount == pass {
-				referenced = append(referenced, hash)
-			}
-		}
-		_, err := m.walkPages(ctx, tree, Filter{TimeRange: model.AllTime}, func(visited *page) bool {
-			for index := range visited.Objects {
-				addReference(visited.Objects[index].ID)
-			}
-			for _, child := range visited.Children {
-				addReference(child.ID)
-			}
-			return true
-		})
-		if err != nil {
-			return err
-		}
-		slices.Sort(referenced)
-		err = m.store.listTenantObjects(ctx, m.tenant, func(id ObjectID, info bucket.ObjectInfo) error {
-			hash := maphash.Comparable(seed, id)
-			if _, isReferenced := slices.BinarySearch(referenced, hash); isReferenced || hash%passCount != pass {
-				return nil
-			}
-			return visit(id, info)
-		})
-		if err != nil {
-			return err
+	references, err := m.readReferences(ctx)
+	if err != nil {
+		return err
+	}
+	return m.store.listTenantObjects(ctx, m.tenant, references.selectUnreferenced(visit))
+}
+
+// findBusyEpoch returns the oldest open epoch of m with an unreferenced object that is newer than previousUpload, or else the
+// current one. It lists only those epochs, which have a small part of a large tenant's objects.
+func (m *Manifest) findBusyEpoch(ctx context.Context, previousUpload time.Time) (busyEpoch uint64, _ error) {
+	minEpoch, busyEpoch := m.snapshot.Value.MinEpoch, m.snapshot.Value.Epoch
+	prefixes := []string{""}
+	if busyEpoch-minEpoch <= maxSeparateEpochs {
+		prefixes = nil
+		for epoch := minEpoch; epoch < busyEpoch; epoch++ {
+			prefixes = append(prefixes, strconv.FormatUint(epoch, 10)+"-")
 		}
 	}
-	return nil
+	references, err := m.readReferences(ctx)
+	for index := 0; index < len(prefixes) && err == nil; index++ {
+		err = m.store.listObjectsByPrefix(ctx, m.tenant, prefixes[index], references.selectUnreferenced(func(id ObjectID, info bucket.ObjectInfo) error {
+			if id.Epoch >= minEpoch && info.Modified.After(previousUpload) {
+				busyEpoch = min(busyEpoch, id.Epoch)
+			}
+			return nil
+		}))
+	}
+	return busyEpoch, err
 }
 
 // CollectionMode selects which epochs CollectGarbage closes.
@@ -96,22 +139,13 @@ func (s *Store) CollectGarbage(ctx context.Context, tenant string, mode Collecti
 	}
 	minEpoch := manifest.snapshot.Value.Epoch
 	nextEpoch := minEpoch + 1
-	previousUpload, hasPreviousUpload := s.lastUploads.LoadAndDelete(tenant)
-	hasUnreferenced := false
-	err = manifest.ListUnreferenced(ctx, func(id ObjectID, info bucket.ObjectInfo) error {
-		hasUnreferenced = true
-		if !hasPreviousUpload || mode == CollectAllEpochs {
-			return errObjectFound
-		}
+	if previousUpload, hasPreviousUpload := s.lastUploads.LoadAndDelete(tenant); hasPreviousUpload && mode == CollectPreviousEpochs {
 		// A transaction that takes longer than two collections would otherwise never commit.
-		if id.Epoch >= manifest.snapshot.Value.MinEpoch && info.Modified.After(previousUpload.(time.Time)) {
-			minEpoch = min(minEpoch, id.Epoch)
+		if minEpoch, err = manifest.findBusyEpoch(ctx, previousUpload.(time.Time)); err != nil {
+			return err
 		}
-		return nil
-	})
-	// Most tenants have no garbage, and then need no PUT.
-	if !hasUnreferenced || err != nil && !errors.Is(err, errObjectFound) {
-		return err
+	} else if err = manifest.ListUnreferenced(ctx, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound }); !errors.Is(err, errObjectFound) {
+		return err // Most tenants have no garbage, and then need no PUT.
 	}
 	if mode == CollectAllEpochs {
 		nextEpoch += maxEpochLead

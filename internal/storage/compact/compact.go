@@ -101,6 +101,8 @@ type tenantCompaction struct {
 	isForced      bool
 	// needsSecondPass is set if the final merges or a split leave unchecked objects.
 	needsSecondPass bool
+	// refused, if not nil, began a step whose epoch garbage collection has closed.
+	refused *catalog.Transaction
 }
 
 // CompactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
@@ -222,6 +224,15 @@ func (p *tenantCompaction) selectRuns(runs []merge.SortedRun, day int64) (select
 	return selectBackgroundRuns(runs, day, p.startTime, p.config.Interval)
 }
 
+// beginTransaction returns one that outlasts the collections which have refused an earlier one.
+func (p *tenantCompaction) beginTransaction(ctx context.Context) (*catalog.Transaction, error) {
+	transaction, err := p.store.Begin(ctx, p.tenant)
+	if err == nil && p.refused != nil {
+		transaction.ExtendEpoch(p.refused)
+	}
+	return transaction, err
+}
+
 // repeatStep runs step in new transactions until it reports that nothing remains.
 func (p *tenantCompaction) repeatStep(ctx context.Context,
 	step func(context.Context, *catalog.Transaction) (hasMore bool, err error),
@@ -230,7 +241,7 @@ func (p *tenantCompaction) repeatStep(ctx context.Context,
 		var previousError error
 		var previousVersion uint64
 		err := catalog.RetryConflicts(func() error {
-			transaction, err := p.store.Begin(ctx, p.tenant)
+			transaction, err := p.beginTransaction(ctx)
 			if err != nil {
 				return err
 			}
@@ -238,8 +249,13 @@ func (p *tenantCompaction) repeatStep(ctx context.Context,
 				// Nothing replaced the missing object, so it is lost, and merging again would only fail again.
 				return previousError
 			}
-			hasMore, err = step(ctx, transaction)
+			if hasMore, err = step(ctx, transaction); err == nil {
+				p.refused = nil
+			}
 			previousError, previousVersion = err, transaction.Version()
+			if errors.Is(err, catalog.ErrUploadAgain) {
+				p.refused = transaction
+			}
 			return err
 		})
 		if err != nil {

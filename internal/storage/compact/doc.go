@@ -30,5 +30,5 @@
 //     deletes what the peer uploads.
 //   - The owner crashes: Finished merges stay committed. The inputs of the others stay in the manifest.
 //   - Two nodes compact the same runs: The second commit is refused, because its inputs are gone.
-//   - Garbage collection closes the epoch: The commit is refused, and the merge is repeated.
+//   - Garbage collection closes the epoch: The commit is refused, and the merge is repeated in a later epoch.
 package compact

@@ -36,7 +36,7 @@ func (r *mergeSet) runMerges(ctx context.Context, transaction *catalog.Transacti
 		}
 		own := transaction
 		if index > 0 {
-			if own, err = r.store.Begin(ctx, r.tenant); err != nil {
+			if own, err = r.beginTransaction(ctx); err != nil {
 				return err
 			}
 		}

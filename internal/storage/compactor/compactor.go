@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -107,6 +108,8 @@ type Compactor struct {
 	metrics     metrics
 	tenantIndex tenantIndex
 	lastListing atomic.Pointer[publish.PublishedListing]
+	// runningJobs has a key for each call of runUnlessRunning that is in progress.
+	runningJobs sync.Map
 	// lastBucketProbe is the start of the last successful probeBucket.
 	lastBucketProbe atomic.Pointer[time.Time]
 }

@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/parallel"
+	"ringlog/internal/query/placement"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compact"
 )
@@ -36,7 +37,16 @@ func (c *Compactor) Run(ctx context.Context) error {
 	var loops errgroup.Group
 	deletionInterval := min(max(c.config.DeletionDelay/2, minDeletionInterval), maxDeletionInterval)
 	loops.Go(func() error { return c.runPeriodically(ctx, deletionInterval, c.DeleteDueObjects) })
-	loops.Go(func() error { return c.runPeriodically(ctx, c.config.CompactionInterval, c.Maintain) })
+	// Passes overlap, so that a job which takes hours delays no other. Each skips the jobs that an earlier one still runs.
+	loops.Go(func() error {
+		return c.runPeriodically(ctx, c.config.CompactionInterval, func(ctx context.Context) error {
+			loops.Go(func() error {
+				c.reportFailure(ctx, c.Maintain(ctx))
+				return nil
+			})
+			return nil
+		})
+	})
 	loops.Go(func() error {
 		return c.runPeriodically(ctx, min(deferredSectionInterval, c.config.CompactionInterval), c.publishDeferredIfOwner)
 	})
@@ -69,12 +79,25 @@ func (c *Compactor) publishDeferredIfOwner(ctx context.Context) error {
 // runPeriodically runs task at random intervals with the given mean, so that nodes that start together desynchronize.
 func (c *Compactor) runPeriodically(ctx context.Context, interval time.Duration, task func(context.Context) error) error {
 	for c.environment.Sleep(ctx, interval/2+time.Duration(c.environment.Random()%uint64(interval))) == nil {
-		if err := task(ctx); err != nil && ctx.Err() == nil {
-			c.metrics.maintenanceErrors.Inc()
-			c.config.Logger.Warn("storage maintenance failed and will be repeated", "error", err)
-		}
+		c.reportFailure(ctx, task(ctx))
 	}
 	return nil
+}
+
+func (c *Compactor) reportFailure(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil {
+		c.metrics.maintenanceErrors.Inc()
+		c.config.Logger.Warn("storage maintenance failed and will be repeated", "error", err)
+	}
+}
+
+// runUnlessRunning calls work unless a call with the same job is in progress.
+func (c *Compactor) runUnlessRunning(job string, work func() error) error {
+	if _, isRunning := c.runningJobs.LoadOrStore(job, true); isRunning {
+		return nil
+	}
+	defer c.runningJobs.Delete(job)
+	return work()
 }
 
 // DeleteDueObjects deletes the obsolete objects whose deletion delay has passed.
@@ -86,12 +109,14 @@ func (c *Compactor) DeleteDueObjects(ctx context.Context) error {
 func (c *Compactor) Maintain(ctx context.Context) error {
 	var failures parallel.ErrorSummary
 	if c.newOwnerSelector().shouldRunJob(ctx, level0Job) {
-		failures.Add(c.adoptOrphans(ctx))
-		failures.Add(c.publishExpiringPacks(ctx))
-		failures.Add(c.DeleteOverdueLevel0(ctx, &c.lastListing))
+		failures.Add(c.runUnlessRunning(level0Job, func() error {
+			return errors.Join(c.adoptOrphans(ctx), c.publishExpiringPacks(ctx), c.DeleteOverdueLevel0(ctx, &c.lastListing))
+		}))
 	}
 	failures.Add(c.visitOwnedTenants(ctx, func(tenant string) error {
-		return c.tenants.CompactTenant(ctx, tenant, compact.Background, c.config.DeletionDelay)
+		return c.runUnlessRunning(placement.FormatTenantJob(tenant), func() error {
+			return c.tenants.CompactTenant(ctx, tenant, compact.Background, c.config.DeletionDelay)
+		})
 	}))
 	return failures.Err()
 }
@@ -121,10 +146,7 @@ func (c *Compactor) publishExpiringPacks(ctx context.Context) error {
 // CollectGarbage runs one garbage collection of the tenants that this node owns.
 func (c *Compactor) CollectGarbage(ctx context.Context) error {
 	return c.visitOwnedTenants(ctx, func(tenant string) error {
-		// Two collections during one long merge would close its epoch, and it would start again.
-		return c.tenants.RunExclusively(ctx, tenant, compact.Background, func(ctx context.Context) error {
-			return c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
-		})
+		return c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
 	})
 }
 
