@@ -33,8 +33,11 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		PackInterval: n.config.Policy.PackAge, GetShortestRetention: s.tenants.GetShortestRetention, RecordCutoff: s.tenants.RecordCutoff,
 		ReadIrrevocableDeletions: s.readIrrevocableDeletions, ConfirmDamage: s.confirmDamageUnlessAlone,
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
-		GetTables:     func() *table.Service { return s.tables },
-		IsOwner:       s.isJobOwner, Cluster: s, ReadRecords: s.readOwnRecords, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
+		CollectArrivals: func(ctx context.Context, tenant string) error {
+			return s.firstArrivals.DeleteExpiredObjects(ctx, tenant)
+		},
+		GetTables: func() *table.Service { return s.tables },
+		IsOwner:   s.isJobOwner, Cluster: s, ReadRecords: s.readOwnRecords, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
 }
 

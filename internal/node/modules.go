@@ -27,7 +27,6 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.erasure.RegisterMethods, Run: s.erasure.Run},
 		{RegisterMethods: s.registerLoadProbes, Run: s.runLoadMonitor},
 		{Run: s.distributor.Run},
-		{Run: s.firstArrivals.Run},
 		{Run: s.updateBackpressure},
 		{Run: s.diskCache.Run},
 		{Run: s.oidc.Run},

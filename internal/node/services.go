@@ -279,7 +279,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	replicas := quorum.NewClient(s.client, s.rings)
 	replicas.IsSlow = func(node model.Peer) bool { return s.peers.GetCondition(node) >= peer.Avoided }
 	s.firstArrivals = firstarrival.New(firstarrival.Config{
-		Bucket: s.bucket, ReadRetention: s.tenants.ReadRetention, ConfirmTime: s.clock.ConfirmTime, IsCollector: s.IsUsageOwner, Logger: s.logger,
+		Bucket: s.bucket, ReadRetention: s.tenants.ReadRetention, ConfirmTime: s.clock.ConfirmTime,
 	})
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,

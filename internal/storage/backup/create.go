@@ -139,7 +139,11 @@ func commitInventory(ctx context.Context, target bucket.Bucket, inventory Invent
 		}
 		return err
 	}
-	data, err := encodeInventory(inventory)
+	inventory, err := storeParts(ctx, target, inventory)
+	if err != nil {
+		return err
+	}
+	data, err := encodeCompressedJSON(inventory)
 	if err = errors.Join(err, checkNoLaterBackup()); err != nil {
 		return err
 	}

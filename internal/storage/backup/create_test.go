@@ -190,7 +190,7 @@ func TestInventoryFormat(t *testing.T) {
 	inventory := Inventory{Format: inventoryFormat, Number: 3, ClusterID: "ID", StartTime: time.Unix(1_700_000_000, 0).UTC(), Objects: []Entry{
 		{Key: "manifests/acme", Size: 5, SHA256: strings.Repeat("0f", 32), BackupNumber: 2},
 	}}
-	encoded, err := encodeInventory(inventory)
+	encoded, err := encodeCompressedJSON(inventory)
 	requireErrorIs(t, err, nil)
 	actual, err := decodeInventory(goldentest.Read(t, "v1-inventory.json.gz", encoded))
 	expectedKey := "objects/2/manifests/acme." + inventory.Objects[0].SHA256
@@ -198,7 +198,7 @@ func TestInventoryFormat(t *testing.T) {
 		t.Errorf("expected %+v, actual %+v with error %v", inventory, actual, err)
 	}
 	decodeChanged := func() error {
-		encoded, _ := encodeInventory(inventory)
+		encoded, _ := encodeCompressedJSON(inventory)
 		_, err := decodeInventory(encoded)
 		return err
 	}

@@ -27,7 +27,7 @@ import (
 const (
 	// incompleteInventoryFormat is inventoryFormat with OmittedRoots.
 	inventoryFormat, incompleteInventoryFormat = 1, 2
-	// locatedInventoryFormat adds Source to either.
+	// locatedInventoryFormat adds Source and Parts to either.
 	locatedInventoryFormat = 3
 
 	inventoryPrefix = "inventories/"
@@ -98,12 +98,14 @@ func listStoredObjects(ctx context.Context, store bucket.Bucket) (map[Entry]bool
 
 // readStoredObject returns the content of entry from a destination, or errCorrupt.
 func readStoredObject(ctx context.Context, store bucket.Bucket, entry Entry) ([]byte, error) {
-	return readValidObject(ctx, store, entry.getStoredKey(), func(data []byte) error {
-		if actual := computeChecksum(data); actual != entry.SHA256 {
-			return fmt.Errorf("%w: its SHA-256 is %s", errCorrupt, actual)
-		}
-		return nil
-	})
+	return readValidObject(ctx, store, entry.getStoredKey(), func(data []byte) error { return checkChecksum(data, entry.SHA256) })
+}
+
+func checkChecksum(data []byte, expected string) error {
+	if actual := computeChecksum(data); actual != expected {
+		return fmt.Errorf("%w: its SHA-256 is %s", errCorrupt, actual)
+	}
+	return nil
 }
 
 // readValidObject returns the content of key, unless validate refuses it.
@@ -131,6 +133,8 @@ type Inventory struct {
 	// StartTime precedes the flush, so the backup has every unexpired line that was acknowledged before it.
 	StartTime time.Time `json:"start_time"`
 	Objects   []Entry   `json:"objects"`
+	// Parts holds the checksums of the objects that have the entries instead of Objects. Only a stored inventory has it.
+	Parts []string `json:"parts,omitempty"`
 	// OmittedRoots holds the keys of the manifests and rule documents that damage has kept from the backup. Objects may still have
 	// some data objects of such a manifest. It may also hold unpublishedRoot.
 	OmittedRoots []string `json:"omitted_roots,omitempty"`
@@ -149,19 +153,24 @@ func formatInventoryKey(number uint64) string {
 	return fmt.Sprintf("%s%09d%s", inventoryPrefix, number, inventorySuffix)
 }
 
-func encodeInventory(inventory Inventory) ([]byte, error) {
+func encodeCompressedJSON(value any) ([]byte, error) {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
-	err := errors.Join(json.NewEncoder(writer).Encode(inventory), writer.Close())
+	err := errors.Join(json.NewEncoder(writer).Encode(value), writer.Close())
 	return compressed.Bytes(), err
+}
+
+func decompressJSON(data []byte) ([]byte, error) {
+	reader, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(reader)
 }
 
 // decodeInventory relies on the checksum of gzip.
 func decodeInventory(data []byte) (inventory Inventory, _ error) {
-	reader, err := gzip.NewReader(bytes.NewReader(data))
-	if err == nil {
-		data, err = io.ReadAll(reader)
-	}
+	data, err := decompressJSON(data)
 	if err == nil {
 		err = envelope.UnmarshalJSONRange(data, inventoryFormat, locatedInventoryFormat, &inventory)
 	}
@@ -175,12 +184,16 @@ func decodeInventory(data []byte) (inventory Inventory, _ error) {
 	if err := version.Supported.CheckVersion(inventory.ClusterVersion); err != nil {
 		return Inventory{}, err
 	}
-	for _, entry := range inventory.Objects {
+	return inventory, checkEntryKeys(inventory.Objects)
+}
+
+func checkEntryKeys(entries []Entry) error {
+	for _, entry := range entries {
 		if !isBackedUp(entry.Key) {
-			return Inventory{}, fmt.Errorf("it lists the key %.200q, which this release does not restore", entry.Key)
+			return fmt.Errorf("it lists the key %.200q, which this release does not restore", entry.Key)
 		}
 	}
-	return inventory, nil
+	return nil
 }
 
 // listInventories returns the numbers of the backups in a destination, in ascending order.
@@ -223,6 +236,9 @@ func readInventory(ctx context.Context, store bucket.Bucket, number uint64) (inv
 		}
 		return err
 	})
+	if err == nil {
+		err = inventory.loadParts(ctx, store)
+	}
 	if err != nil {
 		return Inventory{}, fmt.Errorf("read the inventory of backup %d: %w", number, err)
 	}

@@ -85,6 +85,9 @@ func (p *PrunePlan) DeleteObjects(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := deleteUnusedParts(ctx, p.store, p.KeptNumbers); err != nil {
+		return err
+	}
 	return runInParallel(ctx, len(p.Objects), func(ctx context.Context, index int) error {
 		return p.store.Delete(ctx, p.Objects[index].getStoredKey())
 	})

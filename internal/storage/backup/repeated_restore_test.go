@@ -56,7 +56,7 @@ func TestRestoreDoesNotContinueFromAnotherDestination(t *testing.T) {
 	earlier, earlierErr := readInventory(t.Context(), first, 1)
 	later, laterErr := readInventory(t.Context(), second, 1)
 	later.StartTime = earlier.StartTime
-	data, err := encodeInventory(later)
+	data, err := encodeCompressedJSON(later)
 	requireErrorIs(t, errors.Join(earlierErr, laterErr, err, second.Put(t.Context(), formatInventoryKey(1), data)), nil)
 
 	target.beforeWrite.Store(new(func(path string) {

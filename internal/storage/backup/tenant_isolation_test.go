@@ -81,7 +81,7 @@ func TestPruneKeepsTheLastBackupOfAnOmittedRoot(t *testing.T) {
 
 func TestIncompleteInventoryFormat(t *testing.T) {
 	inventory := Inventory{Format: incompleteInventoryFormat, Number: 3, ClusterVersion: 2, OmittedRoots: []string{"manifests/acme"}}
-	encoded, err := encodeInventory(inventory)
+	encoded, err := encodeCompressedJSON(inventory)
 	requireErrorIs(t, err, nil)
 	actual, err := decodeInventory(goldentest.Read(t, "v2-inventory.json.gz", encoded))
 	requireErrorIs(t, err, nil)

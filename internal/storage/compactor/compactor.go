@@ -62,6 +62,8 @@ type Config struct {
 	GetShortestRetention func(tenant string) time.Duration
 	// RecordCutoff is as in compact.Config. By default, it permits every expiry.
 	RecordCutoff func(ctx context.Context, tenant string, retention time.Duration, expiryTime time.Time) error
+	// CollectArrivals, if not nil, follows each background collection of a tenant.
+	CollectArrivals func(ctx context.Context, tenant string) error
 	// GetEarliestTime, if not nil, returns the time by which queries hide expired entries.
 	GetEarliestTime func() time.Time
 	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.

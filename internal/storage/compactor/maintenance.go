@@ -146,7 +146,11 @@ func (c *Compactor) publishExpiringPacks(ctx context.Context) error {
 // CollectGarbage runs one garbage collection of the tenants that this node owns.
 func (c *Compactor) CollectGarbage(ctx context.Context) error {
 	return c.visitOwnedTenants(ctx, func(tenant string) error {
-		return c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
+		err := c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
+		if c.config.CollectArrivals != nil {
+			err = errors.Join(err, c.config.CollectArrivals(ctx, tenant))
+		}
+		return err
 	})
 }
 

@@ -8,8 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"strings"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/envelope"
 	"ringlog/internal/parallel"
-	"ringlog/internal/wait"
 )
 
 // KeyPrefix is followed by the tenant, a slash and the content hash of the push.
@@ -29,8 +27,11 @@ const (
 	// resolveTimeout is short, since a waiting push holds the memory of its body.
 	resolveTimeout       = 2 * time.Second
 	maxParallelDeletions = 16
-	collectionInterval   = 6 * time.Hour
-	deletionBatchSize    = 1000
+	// A tenant with 1,000 keyed pushes a second has 2.6 billion objects after 30 days. With 100 ms for a request, maxParallelPrefixes
+	// listings take 2.3 hours, and stay below the rate of deletions that one prefix of S3 allows.
+	maxParallelPrefixes = 32
+	maxUndividedKeys    = 20_000
+	deletionBatchSize   = 1000
 )
 
 // codec stores Unix microseconds.
@@ -43,9 +44,6 @@ type Config struct {
 	ReadRetention func(ctx context.Context, tenantID string) (time.Duration, error)
 	// ConfirmTime is that of clock.Clock.
 	ConfirmTime func(ctx context.Context) (time.Time, error)
-	// IsCollector reports whether this node should delete the expired objects. Several nodes may.
-	IsCollector func(ctx context.Context) bool
-	Logger      *slog.Logger
 }
 
 // Store is safe for concurrent use.
@@ -96,46 +94,39 @@ func (s *Store) ResolveArrival(ctx context.Context, tenantID string, contentHash
 	return stored.Value, err
 }
 
-// Run deletes expired objects until ctx ends.
-func (s *Store) Run(ctx context.Context) error {
-	for wait.Sleep(ctx, collectionInterval) {
-		if !s.config.IsCollector(ctx) {
-			continue
-		}
-		if err := s.deleteExpiredObjects(ctx); err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("cannot delete the expired arrival times of pushes; the next collection includes them", "error", err)
-		}
-	}
-	return nil
-}
-
-// deleteExpiredObjects deletes the objects that are older than their tenant's longest retention, as the entries of their pushes are.
-func (s *Store) deleteExpiredObjects(ctx context.Context) error {
-	now, err := s.config.ConfirmTime(ctx)
-	if err != nil {
-		return err
-	}
-	var failures parallel.ErrorSummary
-	var previousID string
-	var retention time.Duration
-	failures.Add(deleteObjects(ctx, s.config.Bucket, KeyPrefix, func(info bucket.ObjectInfo) bool {
-		tenantID, isValid := catalog.ParseTenantKey(KeyPrefix, info.Key[:strings.LastIndexByte(info.Key, '/')])
-		if isValid && tenantID != previousID {
-			previousID = tenantID
-			retention, err = s.config.ReadRetention(ctx, tenantID)
-			failures.Add(err)
-		}
-		return isValid && err == nil && now.Sub(info.Modified) > retention
-	}))
-	return failures.Err()
+// DeleteExpiredObjects deletes the objects of a tenant that are older than its longest retention, as the entries of their pushes are.
+// The garbage collection of the tenant calls it, so each node has a share of that work.
+func (s *Store) DeleteExpiredObjects(ctx context.Context, tenantID string) error {
+	// Most tenants have no object, and then cost only the listing.
+	readCutoff := sync.OnceValues(func() (time.Time, error) {
+		now, timeError := s.config.ConfirmTime(ctx)
+		retention, err := s.config.ReadRetention(ctx, tenantID)
+		return now.Add(-retention), errors.Join(timeError, err)
+	})
+	return deleteTenantObjects(ctx, s.config.Bucket, tenantID, readCutoff)
 }
 
 // DeleteTenant implements layout.Area.DeleteTenant, so that the keys of a deleted tenant do not apply to its next owner.
 func DeleteTenant(ctx context.Context, store bucket.Bucket, tenantID string) error {
-	return deleteObjects(ctx, store, formatTenantPrefix(tenantID), func(bucket.ObjectInfo) bool { return true })
+	return deleteTenantObjects(ctx, store, tenantID, nil)
 }
 
-func deleteObjects(ctx context.Context, store bucket.Bucket, prefix string, isSelected func(bucket.ObjectInfo) bool) error {
+var errTooManyKeys = errors.New("the prefix has too many keys for one listing")
+
+// deleteTenantObjects deletes those that were modified before the result of readCutoff, or all if that is nil. The requests of
+// one listing are sequential, so a tenant with many objects gets a listing for each first byte of their hashes.
+func deleteTenantObjects(ctx context.Context, store bucket.Bucket, tenantID string, readCutoff func() (time.Time, error)) error {
+	prefix := formatTenantPrefix(tenantID)
+	if err := deleteObjects(ctx, store, prefix, readCutoff, maxUndividedKeys); !errors.Is(err, errTooManyKeys) {
+		return err
+	}
+	return parallel.Runner{}.RunUntilError(ctx, math.MaxUint8+1, maxParallelPrefixes, func(ctx context.Context, firstByte int) error {
+		return deleteObjects(ctx, store, fmt.Sprintf("%s%02x", prefix, firstByte), readCutoff, math.MaxInt)
+	})
+}
+
+// deleteObjects returns errTooManyKeys once it has listed maxKeys.
+func deleteObjects(ctx context.Context, store bucket.Bucket, prefix string, readCutoff func() (time.Time, error), maxKeys int) error {
 	var keys []string
 	deleteBatch := func() error {
 		defer func() { keys = keys[:0] }()
@@ -144,10 +135,15 @@ func deleteObjects(ctx context.Context, store bucket.Bucket, prefix string, isSe
 		})
 	}
 	if err := store.List(ctx, prefix, func(info bucket.ObjectInfo) error {
-		if isSelected(info) {
-			keys = append(keys, info.Key)
+		if maxKeys--; maxKeys < 0 {
+			return errTooManyKeys
 		}
-		if len(keys) < deletionBatchSize {
+		if readCutoff != nil {
+			if cutoff, err := readCutoff(); err != nil || !info.Modified.Before(cutoff) {
+				return err
+			}
+		}
+		if keys = append(keys, info.Key); len(keys) < deletionBatchSize {
 			return nil
 		}
 		return deleteBatch()

@@ -3,6 +3,8 @@ package firstarrival
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/bits"
 	"strings"
 	"sync"
 	"testing"
@@ -89,10 +91,41 @@ func TestArrivalLastsUntilItsRetentionOrTheDeletionOfItsTenant(t *testing.T) {
 	for tenantID := range expectedArrivals {
 		resolveArrival(t, store, tenantID, 1)
 	}
-	require.NoError(t, errors.Join(store.deleteExpiredObjects(t.Context()), DeleteTenant(t.Context(), memory, "deleted")))
+	for tenantID := range expectedArrivals {
+		require.NoError(t, store.DeleteExpiredObjects(t.Context(), tenantID))
+	}
+	require.NoError(t, DeleteTenant(t.Context(), memory, "deleted"))
 	for tenantID, expected := range expectedArrivals {
 		require.Equal(t, expected, resolveArrival(t, store, tenantID, 2))
 	}
+}
+
+func TestManyArrivalsAreListedInParallel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount = maxUndividedKeys + 1
+		memory := buckettest.NewMemory()
+		for index := range uint64(keyCount) {
+			if index == keyCount/10 {
+				time.Sleep(2 * time.Hour)
+			}
+			require.NoError(t, memory.Put(t.Context(), fmt.Sprintf("arrivals/acme/%016x", bits.Reverse64(index)), nil))
+		}
+		memory.SetHook(func(_ context.Context, operation bucket.Operation, _ string, apply func() error) error {
+			if operation == bucket.OperationList {
+				time.Sleep(time.Second)
+			}
+			return apply()
+		})
+		start := time.Now()
+		require.NoError(t, New(Config{
+			Bucket: memory, ConfirmTime: func(context.Context) (time.Time, error) { return start, nil },
+			ReadRetention: func(context.Context, string) (time.Duration, error) { return time.Hour, nil },
+		}).DeleteExpiredObjects(t.Context(), "acme"))
+		require.Equal(t, (1+256/maxParallelPrefixes)*time.Second, time.Since(start))
+		remainingCount := 0
+		require.NoError(t, memory.List(t.Context(), "", func(bucket.ObjectInfo) error { remainingCount++; return nil }))
+		require.Equal(t, keyCount-keyCount/10, remainingCount)
+	})
 }
 
 func TestStoredArrivalIsPartOfTheFormat(t *testing.T) {
@@ -121,7 +154,7 @@ func TestArrivalLastsForTheLongestRetentionInTheBucket(t *testing.T) {
 	require.NoError(t, tenant.NewRegistry(memory).UpdateOverrides(t.Context(), "acme", true, func(tenant.Overrides) (tenant.Overrides, error) {
 		return overrides, nil
 	}))
-	require.NoError(t, store.deleteExpiredObjects(t.Context()))
+	require.NoError(t, errors.Join(store.DeleteExpiredObjects(t.Context(), "acme"), store.DeleteExpiredObjects(t.Context(), "other")))
 	require.Equal(t, int64(1), resolveArrival(t, store, "acme", 2))
 	require.Equal(t, int64(2), resolveArrival(t, store, "other", 2))
 }
