@@ -30,7 +30,7 @@ func TestSlicesAndCountsOutlastTheirOwnerAndTableNode(t *testing.T) {
 	findNode := func(id model.NodeID) int {
 		return slices.IndexFunc(cluster.Nodes, func(node *localcluster.Process) bool { return node.ID == string(id) })
 	}
-	tableNodes, _ := selector.ChooseTableNodes(tenant, nil)
+	tableNodes, _ := selector.ChooseTableNodes(tenant, nil, nil, nil)
 	owner, tableNode := findNode(selector.ListOwners(tenant, 1)[0].ID), findNode(tableNodes[0])
 	entry := 3 - owner - tableNode
 

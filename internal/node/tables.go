@@ -35,8 +35,8 @@ func (c tableCluster) GetOwner(tenant string) model.NodeID {
 	return c.identity.ID
 }
 
-func (c tableCluster) ChooseTableNodes(tenant string, current []model.NodeID) (nodes, next []model.NodeID) {
-	if nodes, next = c.selector.ChooseTableNodes(tenant, current); len(nodes) == 0 {
+func (c tableCluster) ChooseTableNodes(tenant string, nodes, next []model.NodeID, isLoaded []bool) (_, _ []model.NodeID) {
+	if nodes, next = c.selector.ChooseTableNodes(tenant, nodes, next, isLoaded); len(nodes) == 0 {
 		return []model.NodeID{c.identity.ID}, nil
 	}
 	return nodes, next

@@ -33,7 +33,7 @@ type tableRouter struct {
 func (r tableRouter) GetOwner(string) model.NodeID  { return r.config.Self.ID }
 func (r tableRouter) IsReachable(model.NodeID) bool { return true }
 
-func (r tableRouter) ChooseTableNodes(string, []model.NodeID) (ids, _ []model.NodeID) {
+func (r tableRouter) ChooseTableNodes(string, []model.NodeID, []model.NodeID, []bool) (ids, _ []model.NodeID) {
 	for _, node := range r.config.Rings.Current().Nodes[:r.rangeCount] {
 		ids = append(ids, node.ID)
 	}

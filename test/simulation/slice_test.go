@@ -52,8 +52,8 @@ func (c *sliceCluster) GetOwner(tenant string) model.NodeID {
 	return c.node.member.ID
 }
 
-func (c *sliceCluster) ChooseTableNodes(tenant string, current []model.NodeID) (nodes, next []model.NodeID) {
-	if nodes, next = c.selector.ChooseTableNodes(tenant, current); len(nodes) == 0 {
+func (c *sliceCluster) ChooseTableNodes(tenant string, nodes, next []model.NodeID, isLoaded []bool) (_, _ []model.NodeID) {
+	if nodes, next = c.selector.ChooseTableNodes(tenant, nodes, next, isLoaded); len(nodes) == 0 {
 		return []model.NodeID{c.node.member.ID}, nil
 	}
 	return nodes, next

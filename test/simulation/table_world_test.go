@@ -167,9 +167,10 @@ func (w *tableWorld) commitSlices(ctx context.Context, transaction *catalog.Tran
 
 func (n *tableNode) GetOwner(string) model.NodeID { return n.world.roles[n.process.host].owner }
 
-func (n *tableNode) ChooseTableNodes(_ string, current []model.NodeID) (nodes, next []model.NodeID) {
+func (n *tableNode) ChooseTableNodes(_ string, current, previousNext []model.NodeID, isLoaded []bool) (nodes, next []model.NodeID) {
 	roles := n.world.roles[n.process.host]
-	if roles.usesHandover && len(current) > 0 {
+	isReady := slices.Equal(roles.tableNodes, current) || slices.Equal(roles.tableNodes, previousNext) && !slices.Contains(isLoaded, false)
+	if roles.usesHandover && len(current) > 0 && !isReady {
 		return current, roles.tableNodes
 	}
 	return roles.tableNodes, nil

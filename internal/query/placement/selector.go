@@ -1,9 +1,7 @@
 package placement
 
 import (
-	"math/bits"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -13,15 +11,12 @@ import (
 
 const (
 	// replacementDelay is how long an owner or a table node is unresponsive before it is replaced. The transport notices a
-	// silence only after a second. The sum is about the time in which a successor fills its table, so a shorter outage
-	// costs less than a handover.
+	// silence only after a second. A shorter outage costs less than the loading of a new standby table.
 	replacementDelay = 4 * time.Second
 	// observationTimeout is the time after which an earlier silence says nothing about the present one.
 	observationTimeout = time.Minute
 	// candidateCount is how many nodes may be silent before a role stays with its first one. A zone's failure leaves one.
 	candidateCount = 16
-	// partitionsPerTableNode gives a table node about 225,000 entries a second.
-	partitionsPerTableNode = 8
 )
 
 // FormatTenantJob returns the ring's job for the owner of a tenant, which commits its slices, admits its queries and
@@ -84,79 +79,4 @@ func (s *Selector) ListOwners(tenant string, count int) (owners []model.Peer) {
 		owners = append(owners, node.GetPeer())
 	}
 	return owners
-}
-
-// The penalties of a table node. Each outweighs the later ones together.
-const (
-	failurePenalty = 8 >> iota
-	outlierPenalty
-	secondRangePenalty
-	ownerPenalty
-)
-
-// ChooseTableNodes implements table.Cluster, but returns no node before the first ring. A table is costly to load, so it stays
-// on its node unless another one has a lower penalty.
-func (s *Selector) ChooseTableNodes(tenant string, current []model.NodeID) (nodes, next []model.NodeID) {
-	members := s.GetRing()
-	if members == nil {
-		return nil, nil
-	}
-	// A failed node takes a partition from the shard, so the ranges would otherwise halve at the worst time.
-	next = make([]model.NodeID, countRanges(members, tenant))
-	if len(current) == len(next) || len(current) == 2*len(next) {
-		next = slices.Clone(current)
-	}
-	owners := s.ListOwners(tenant, 1)
-	getPenalty := func(id model.NodeID, index int) (penalty int) {
-		node, _ := members.GetNode(id)
-		if node.ID == "" || !node.IsServing() || s.isReplaced(node) {
-			return failurePenalty
-		}
-		if s.isOutlier(node) {
-			penalty += outlierPenalty
-		}
-		if slices.Contains(next[:index], id) || slices.Contains(next[index+1:], id) {
-			penalty += secondRangePenalty
-		}
-		if len(owners) > 0 && owners[0].ID == id {
-			penalty += ownerPenalty
-		}
-		return penalty
-	}
-	// The key differs for each number of ranges, so that a node seldom holds two tables during a handover.
-	candidates := members.GetFirstOwners("table/"+strconv.Itoa(len(next))+"/"+tenant, candidateCount+2*len(next))
-	if len(candidates) == 0 {
-		return nil, nil
-	}
-	for _, candidate := range candidates {
-		s.isReplaced(candidate) // This starts the delay of a silent candidate before it is needed.
-	}
-	for index := range next {
-		lowest := getPenalty(next[index], index)
-		for position := 0; position < len(candidates) && lowest > 0; position++ {
-			if penalty := getPenalty(candidates[position].ID, index); penalty < lowest || next[index] == "" {
-				next[index], lowest = candidates[position].ID, penalty
-			}
-		}
-	}
-	nodes = slices.Clone(current)
-	for index, id := range nodes {
-		if getPenalty(id, 0) < failurePenalty {
-			continue
-		}
-		if len(nodes) != len(next) {
-			return next, next
-		}
-		nodes[index] = next[index]
-	}
-	if len(nodes) == 0 {
-		return next, next
-	}
-	return nodes, next
-}
-
-// countRanges returns a power of two, so that it seldom changes with the tenant's shard.
-func countRanges(current *ring.Ring, tenant string) int {
-	_, shard := current.GetWriteShard(tenant)
-	return 1 << bits.Len(uint(max(len(shard)-1, 0)/partitionsPerTableNode))
 }

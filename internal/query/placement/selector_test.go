@@ -60,63 +60,75 @@ func TestOutlierIsTheOwnerOnlyIfNoOtherNodeAnswers(t *testing.T) {
 	require.Equal(t, owners[0], s.ListOwners("acme", 1)[0])
 }
 
-func (s *testSelector) chooseBoth(current []model.NodeID) (lists [2][]model.NodeID) {
-	lists[0], lists[1] = s.ChooseTableNodes("acme", current)
-	return lists
+// tableLayout is the arguments and the results of ChooseTableNodes.
+type tableLayout struct{ Nodes, Next []model.NodeID }
+
+func (s *testSelector) chooseLayout(previous tableLayout, isLoaded bool) (chosen tableLayout) {
+	chosen.Nodes, chosen.Next = s.ChooseTableNodes("acme", previous.Nodes, previous.Next, slices.Repeat([]bool{isLoaded}, len(previous.Next)))
+	return chosen
 }
 
-func (s *testSelector) countNodesWithOwner(ids []model.NodeID) int {
-	return len(slices.Compact(slices.Sorted(slices.Values(append([]model.NodeID{s.ListOwners("acme", 1)[0].ID}, ids...)))))
+func (s *testSelector) countNodesWithOwner(chosen tableLayout) int {
+	ids := slices.Concat(chosen.Nodes, chosen.Next, []model.NodeID{s.ListOwners("acme", 1)[0].ID})
+	return len(slices.Compact(slices.Sorted(slices.Values(ids))))
 }
 
-func TestSilentTableNodeMovesOnlyItsRangeAndDoesNotGetItBack(t *testing.T) {
+func TestStandbyReplacesASilentTableNodeForGood(t *testing.T) {
 	s := newTestSelector(t, 126)
-	nodes := s.chooseBoth(nil)[0]
-	require.Equal(t, [2]int{16, 17}, [2]int{len(nodes), s.countNodesWithOwner(nodes)})
-	for index, silent := range nodes {
+	initial := s.chooseLayout(tableLayout{}, false)
+	require.Equal(t, [2]int{16, 33}, [2]int{len(initial.Nodes), s.countNodesWithOwner(initial)})
+	for index, silent := range initial.Nodes {
 		s.isSilent[silent] = true
-		require.Equal(t, [2][]model.NodeID{nodes, nodes}, s.chooseBoth(nodes))
+		require.Equal(t, initial, s.chooseLayout(initial, true))
 		s.now = s.now.Add(replacementDelay)
-		replaced := s.chooseBoth(nodes)[0]
-		require.Equal(t, [2]any{17, false}, [2]any{s.countNodesWithOwner(replaced), slices.Contains(replaced, silent)})
-		require.Equal(t, nodes, slices.Replace(slices.Clone(replaced), index, index+1, silent))
+		replaced := s.chooseLayout(initial, false)
+		require.Equal(t, slices.Replace(slices.Clone(initial.Nodes), index, index+1, initial.Next[index]), replaced.Nodes)
+		require.Equal(t, [2]any{33, false}, [2]any{s.countNodesWithOwner(replaced), slices.Contains(replaced.Next, silent)})
 		s.isSilent[silent] = false
-		require.Equal(t, [2][]model.NodeID{replaced, replaced}, s.chooseBoth(replaced))
+		require.Equal(t, replaced, s.chooseLayout(replaced, true))
 	}
 }
 
-func TestSlowTableNodeLosesItsRangeByAHandover(t *testing.T) {
+func TestSlowTableNodeLosesItsRangeToALoadedStandby(t *testing.T) {
 	s := newTestSelector(t, 126)
-	nodes := s.chooseBoth(nil)[0]
-	s.isSlow[nodes[3]] = true
-	current, next := s.ChooseTableNodes("acme", nodes)
-	require.Equal(t, [3]any{nodes, 17, false}, [3]any{current, s.countNodesWithOwner(next), slices.Contains(next, nodes[3])})
-	require.Equal(t, nodes, slices.Replace(next, 3, 4, nodes[3]))
+	initial := s.chooseLayout(tableLayout{}, false)
+	s.isSlow[initial.Nodes[3]] = true
+	require.Equal(t, initial, s.chooseLayout(initial, false))
+	swapped := s.chooseLayout(initial, true)
+	require.Equal(t, [2]model.NodeID{initial.Next[3], initial.Nodes[3]}, [2]model.NodeID{swapped.Nodes[3], swapped.Next[3]})
+	require.Equal(t, swapped, s.chooseLayout(swapped, true))
+
+	// If both are slow, a third node loads first.
+	s.isSlow[swapped.Nodes[3]] = true
+	loading := s.chooseLayout(swapped, true)
+	require.Equal(t, [2]any{swapped.Nodes, false}, [2]any{loading.Nodes, s.isSlow[loading.Next[3]]})
+	require.Equal(t, loading.Next[3], s.chooseLayout(loading, true).Nodes[3])
 }
 
-func TestRangesOutlastASmallerShardAndChangeByAHandover(t *testing.T) {
+func TestRangesOutlastASmallerShardAndChangeAfterALoad(t *testing.T) {
 	s := newTestSelector(t, 32)
-	nodes := s.chooseBoth(nil)[0]
-	require.Equal(t, 4, len(nodes))
-	whole := s.GetRing()
+	whole, initial := s.GetRing(), s.chooseLayout(tableLayout{}, false)
+	require.Equal(t, 4, len(initial.Nodes))
 	for partitionCount, expectedCount := range map[int]int{16: 4, 8: 1} {
 		state := whole.Clone()
 		state.Placements[0].ShardSizes = map[string]int{"acme": partitionCount}
 		changed := require.Value(ring.New(state))
 		s.GetRing = func() *ring.Ring { return changed }
-		current, next := s.ChooseTableNodes("acme", nodes)
-		require.Equal(t, [2]any{nodes, expectedCount}, [2]any{current, len(next)})
+		loading := s.chooseLayout(initial, true)
+		require.Equal(t, [2]any{initial.Nodes, expectedCount}, [2]any{loading.Nodes, len(loading.Next)})
+		require.Equal(t, loading, s.chooseLayout(loading, false))
+		require.Equal(t, expectedCount, len(s.chooseLayout(loading, true).Nodes))
 	}
 }
 
-func TestSmallClusterHasOneTableNodeBesideTheOwner(t *testing.T) {
+func TestLastNodeOfASmallClusterHasEveryRole(t *testing.T) {
 	s := newTestSelector(t, 3)
-	nodes, owner := s.chooseBoth(nil)[0], s.ListOwners("acme", 1)[0].ID
-	require.Equal(t, [2]any{1, false}, [2]any{len(nodes), nodes[0] == owner})
+	initial, owner := s.chooseLayout(tableLayout{}, false), s.ListOwners("acme", 1)[0].ID
+	require.Equal(t, 3, s.countNodesWithOwner(initial))
 	for _, node := range s.GetRing().Nodes {
 		s.isSilent[node.ID] = node.ID != owner
 	}
-	s.chooseBoth(nodes)
+	s.chooseLayout(initial, false)
 	s.now = s.now.Add(replacementDelay)
-	require.Equal(t, []model.NodeID{owner}, s.chooseBoth(nodes)[0])
+	require.Equal(t, tableLayout{[]model.NodeID{owner}, []model.NodeID{""}}, s.chooseLayout(initial, false))
 }

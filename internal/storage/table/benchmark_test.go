@@ -107,7 +107,14 @@ func newBurstCluster(b *testing.B, load *burst, rangeCount int) *testCluster {
 	for index := range rangeCount {
 		tableNodes = append(tableNodes, 3+index)
 	}
-	c.setTableNodes(tableNodes...)
+	if c.setTableNodes(tableNodes...); rangeCount > 1 {
+		// The first flushers are the standbys.
+		var standbys []model.NodeID
+		for _, index := range tableNodes {
+			standbys = append(standbys, model.NodeID(strconv.Itoa(index+rangeCount)))
+		}
+		c.standbyNodes.Store(&standbys)
+	}
 	transaction := require.Value(c.nodes[0].config.Store.Begin(b.Context(), testTenant))
 	var change catalog.Change
 	for number := range load.historyCount {

@@ -32,9 +32,9 @@ type testCluster struct {
 	bucket *buckettest.Memory
 	nodes  []*testNode
 	// tableNodes holds the result of ChooseTableNodes. It applies at once unless usesHandovers is set.
-	usesHandovers atomic.Bool
-	tableNodes    atomic.Pointer[[]model.NodeID]
-	lastSequence  atomic.Uint64
+	usesHandovers            atomic.Bool
+	tableNodes, standbyNodes atomic.Pointer[[]model.NodeID]
+	lastSequence             atomic.Uint64
 }
 
 type testNode struct {
@@ -88,8 +88,13 @@ func (c *testCluster) setTableNodes(indexes ...int) {
 func (n *testNode) GetOwner(string) model.NodeID  { return "0" }
 func (n *testNode) IsReachable(model.NodeID) bool { return true }
 
-func (n *testNode) ChooseTableNodes(_ string, current []model.NodeID) (nodes, next []model.NodeID) {
-	if next = *n.cluster.tableNodes.Load(); n.cluster.usesHandovers.Load() && len(current) > 0 {
+func (n *testNode) ChooseTableNodes(_ string, current, previousNext []model.NodeID, isLoaded []bool) (nodes, next []model.NodeID) {
+	if standbys := n.cluster.standbyNodes.Load(); standbys != nil {
+		return *n.cluster.tableNodes.Load(), *standbys
+	}
+	next = *n.cluster.tableNodes.Load()
+	isReady := slices.Equal(next, current) || slices.Equal(next, previousNext) && !slices.Contains(isLoaded, false)
+	if n.cluster.usesHandovers.Load() && len(current) > 0 && !isReady {
 		return current, next
 	}
 	return next, nil

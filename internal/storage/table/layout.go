@@ -2,7 +2,6 @@ package table
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,13 +12,14 @@ import (
 // during each validation. The owner therefore chooses the table nodes for all. Each request to it carries the caller's layout, so
 // a new owner continues with the tables of its predecessor.
 //
-// A silent table node is replaced at once. Any other move is a handover: the flushers send their claims and rows to the next
-// nodes too, the owner has those load its root, and only then do they replace the current ones.
+// Loading a table takes 5 s on an idle node, and far longer in a burst. Each range therefore has a standby: the flushers send it
+// their claims and rows without waiting for it, and the owner its roots. It replaces a silent node at once, and a slow one when it has
+// loaded. A change of the number of ranges uses the same mechanism.
 
 const (
-	// preloadInterval is the time between two calls of PreloadTables. Each may send the whole list of a root.
+	// preloadInterval is the time between two calls of PreloadTables.
 	preloadInterval = 3 * time.Second
-	// requiredPreloadCount successive preloads end a handover. The last one covers the objects that were committed during the others.
+	// requiredPreloadCount successive preloads make a standby count as loaded. By then, all flushers know it.
 	requiredPreloadCount = 2
 )
 
@@ -27,32 +27,20 @@ const (
 type layout struct {
 	// Version increases with each change.
 	Version uint64 `cbor:"1,keyasint,omitempty"`
-	// Nodes has an element for each range. Next replaces it at the end of a handover, and is otherwise empty.
+	// Nodes has an element for each range. Next has the standby of each, or "", unless the number of ranges is changing.
+	// It then has the nodes of the new ranges.
 	Nodes []model.NodeID `cbor:"2,keyasint,omitempty"`
 	Next  []model.NodeID `cbor:"3,keyasint,omitempty"`
 }
 
-// listIncomingNodes returns Next, without the nodes that have their ranges already.
-func (l layout) listIncomingNodes() []model.NodeID {
-	incoming := slices.Clone(l.Next)
-	for index := range incoming {
-		if len(l.Next) == len(l.Nodes) && l.Next[index] == l.Nodes[index] {
-			incoming[index] = ""
-		}
-	}
-	return incoming
+// placedTable is a range on a node.
+type placedTable struct {
+	digests Range
+	node    model.NodeID
 }
 
-// visitNodeLists calls visit, concurrently, with the current nodes and with the incoming ones.
-func (s *Service) visitNodeLists(known layout, visit func(nodes []model.NodeID)) {
-	lists := [][]model.NodeID{known.Nodes}
-	if len(known.Next) > 0 {
-		lists = append(lists, known.listIncomingNodes())
-	}
-	_ = s.environment.RunTasks(len(lists), len(lists), func(index int) error {
-		visit(lists[index])
-		return nil
-	})
+func (l layout) getNextTable(index int) placedTable {
+	return placedTable{Range{Index: index, Count: len(l.Next)}, l.Next[index]}
 }
 
 // mergeLayout keeps received unless this node knows a later layout, and returns the one that it has kept.
@@ -72,27 +60,40 @@ func (s *Service) getKnownLayout(tenant string) layout { return s.mergeLayout(te
 func (s *Service) decideLayout(tenant string, received layout) (decided layout) {
 	s.updateTenant(tenant, func(state *tenantState) {
 		if received.Version > state.layout.Version {
-			state.layout, state.preloadCount = received, 0
+			state.layout = received
 		}
-		nodes, next := s.config.Cluster.ChooseTableNodes(tenant, state.layout.Nodes)
-		if slices.Equal(next, nodes) {
-			next = nil
+		previous := state.layout
+		isLoaded := make([]bool, len(previous.Next))
+		for index := range isLoaded {
+			isLoaded[index] = state.preloadCounts[previous.getNextTable(index)] >= requiredPreloadCount
 		}
-		if !slices.Equal(nodes, state.layout.Nodes) || !slices.Equal(next, state.layout.Next) {
-			s.setLayout(tenant, state, nodes, next, "failure")
+		nodes, next := s.config.Cluster.ChooseTableNodes(tenant, previous.Nodes, previous.Next, isLoaded)
+		if isMove := !slices.Equal(nodes, previous.Nodes); isMove || !slices.Equal(next, previous.Next) {
+			state.layout = layout{Version: previous.Version + 1, Nodes: nodes, Next: next}
+			if isMove && len(previous.Nodes) > 0 {
+				s.metrics.moves.Inc()
+				s.config.Logger.Info("the table nodes of a tenant have changed", "tenant", tenant, "previous", previous.Nodes, "nodes", nodes)
+			}
 		}
 		decided = state.layout
 	})
 	return decided
 }
 
-// setLayout requires Service.mutex. cause is the metric label for a change of the current nodes.
-func (s *Service) setLayout(tenant string, state *tenantState, nodes, next []model.NodeID, cause string) {
-	if len(state.layout.Nodes) > 0 && !slices.Equal(nodes, state.layout.Nodes) {
-		s.metrics.moves.WithLabelValues(cause).Inc()
-		s.config.Logger.Info("the table nodes of a tenant have changed", "tenant", tenant, "cause", cause, "nodes", nodes)
+// startOnStandbys runs send, which calls standby tables, without delaying the caller.
+func (s *Service) startOnStandbys(ctx context.Context, known layout, send func(context.Context)) {
+	if len(known.Next) > 0 {
+		s.startTask(func() { send(context.WithoutCancel(ctx)) })
 	}
-	state.layout, state.preloadCount = layout{Version: state.layout.Version + 1, Nodes: nodes, Next: next}, 0
+}
+
+// startTask runs task in the background, unless a simulation requires that it runs now.
+func (s *Service) startTask(task func()) {
+	if s.environment.IsSequential {
+		task()
+	} else {
+		go task()
+	}
 }
 
 // listTableNodes asks the owner for the node of each range.
@@ -101,38 +102,45 @@ func (s *Service) listTableNodes(ctx context.Context, tenant string) ([]model.No
 	return reply.Layout.Nodes, err
 }
 
-// PreloadTables advances the handovers of the tenants that this node commits for.
+// PreloadTables gives the latest root of each tenant that this node commits for to its standby tables, which load what they lack.
 func (s *Service) PreloadTables(ctx context.Context) {
-	now, roots := s.environment.MonotonicNow(), map[string]*namedRoot{}
-	s.mutex.Lock()
-	for tenant, state := range s.tenants {
-		if len(state.layout.Next) > 0 && len(state.namedRoots) > 0 && now.Sub(state.nextCommitTime) < idleTimeout {
-			roots[tenant] = state.namedRoots[len(state.namedRoots)-1]
-		}
-	}
-	s.mutex.Unlock()
+	now := s.environment.MonotonicNow()
+	tenants := s.selectTenants(func(state *tenantState) bool {
+		return len(state.layout.Next) > 0 && len(state.namedRoots) > 0 && now.Sub(state.nextCommitTime) < idleTimeout
+	})
 	// A load outlasts its request.
 	ctx, cancel := context.WithTimeout(ctx, preloadInterval)
 	defer cancel()
-	tenants := slices.Sorted(maps.Keys(roots))
 	_ = s.environment.RunTasks(len(tenants), len(tenants), func(index int) error {
-		if tenant := tenants[index]; s.config.Cluster.GetOwner(tenant) == s.config.NodeID {
-			s.preloadRoot(ctx, tenant, roots[tenant])
+		if s.config.Cluster.GetOwner(tenants[index]) == s.config.NodeID {
+			s.preloadRoot(ctx, tenants[index])
 		}
 		return nil
 	})
 }
 
-func (s *Service) preloadRoot(ctx context.Context, tenant string, named *namedRoot) {
-	loaded := s.decideLayout(tenant, layout{})
-	// A count of all time needs all rows.
-	started, err := s.beginCountOn(ctx, loaded.listIncomingNodes(), tenant, named, model.AllTime)
+func (s *Service) preloadRoot(ctx context.Context, tenant string) {
+	known, named := s.decideLayout(tenant, layout{}), &namedRoot{}
+	var base *rootDelta
+	s.updateTenant(tenant, func(state *tenantState) {
+		named.delta, base, state.preloadedListing = state.lastListing, state.preloadedListing, state.lastListing
+	})
+	if named.delta == nil {
+		return
+	}
+	if named.listing.Store(named.delta); base != nil {
+		named.delta = named.delta.subtractBase(base)
+	}
+	// A count of all time needs all rows. It has no ID at a table that has failed.
+	started, _ := s.beginCountOn(ctx, known.Next, tenant, named, model.AllTime)
 	s.EndCount(ctx, &started)
 	s.updateTenant(tenant, func(state *tenantState) {
-		if state.preloadCount++; err != nil || state.layout.Version != loaded.Version || len(loaded.Next) == 0 {
-			state.preloadCount = 0
-		} else if state.preloadCount >= requiredPreloadCount {
-			s.setLayout(tenant, state, loaded.Next, nil, "handover")
+		counts := map[placedTable]int{}
+		for index, id := range started.IDs {
+			if standby := known.getNextTable(index); id != 0 {
+				counts[standby] = state.preloadCounts[standby] + 1
+			}
 		}
+		state.preloadCounts = counts
 	})
 }

@@ -6,12 +6,12 @@ import (
 )
 
 type serviceMetrics struct {
-	tableBytes                                          prometheus.Gauge
-	evictions, loadedRows, decodedRows                  prometheus.Counter
-	omittedRecords, restoredClaims, forwardedCalls      prometheus.Counter
-	uncheckedRows, resubmissions, repeatedWrites, moves *prometheus.CounterVec
-	groups                                              *prometheus.CounterVec
-	phaseDurations                                      *prometheus.HistogramVec
+	tableBytes                                     prometheus.Gauge
+	evictions, loadedRows, decodedRows, moves      prometheus.Counter
+	omittedRecords, restoredClaims, forwardedCalls prometheus.Counter
+	uncheckedRows, resubmissions, repeatedWrites   *prometheus.CounterVec
+	groups                                         *prometheus.CounterVec
+	phaseDurations                                 *prometheus.HistogramVec
 }
 
 func newServiceMetrics(registerer prometheus.Registerer) serviceMetrics {
@@ -34,7 +34,7 @@ func newServiceMetrics(registerer prometheus.Registerer) serviceMetrics {
 		uncheckedRows:  newCounters("unchecked_rows_total", "cause", "Entries of this node's slices that no table could check."),
 		resubmissions:  newCounters("resubmitted_slices_total", "cause", "Slices that this node submitted again, with the same objects."),
 		repeatedWrites: newCounters("rewritten_slices_total", "cause", "Slices that this node had to encode again."),
-		moves:          newCounters("moves_total", "cause", "Changes of the table nodes of a tenant that this node owns."),
+		moves:          newCounter("moves_total", "Changes of the table nodes of a tenant that this node owns."),
 		groups:         newCounters("groups_total", "result", "Attempts of this node to validate and commit the waiting slices."),
 		phaseDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: prefix + "phase_duration_seconds", Buckets: prometheus.ExponentialBuckets(1.0/64, 4, 7),

@@ -111,16 +111,11 @@ func (s *Service) pollQueue(own *queuedSlice, wake func()) (reply *commitReply, 
 
 // startGroup commits group, whether or not the call that has started it still waits.
 func (s *Service) startGroup(ctx context.Context, tenant string, group []*queuedSlice) {
-	runGroup := func() {
+	s.startTask(func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), groupTimeout)
 		defer cancel()
 		s.endGroup(tenant, group, s.commitGroup(ctx, tenant, group))
-	}
-	if s.environment.IsSequential {
-		runGroup()
-	} else {
-		go runGroup()
-	}
+	})
 }
 
 // endGroup returns the slices that have waited too long to their flushers, and lets the next group start.

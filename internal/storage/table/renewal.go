@@ -33,15 +33,7 @@ type openSlice struct {
 }
 
 func (s *Service) renewSlices(ctx context.Context) {
-	var tenants []string
-	s.mutex.Lock()
-	for tenant, state := range s.tenants {
-		if len(state.openSlices) > 0 {
-			tenants = append(tenants, tenant)
-		}
-	}
-	s.mutex.Unlock()
-	slices.Sort(tenants)
+	tenants := s.selectTenants(func(state *tenantState) bool { return len(state.openSlices) > 0 })
 	_ = s.environment.RunTasks(len(tenants), len(tenants), func(index int) error {
 		s.renewReservations(ctx, tenants[index])
 		s.renewClaims(ctx, tenants[index])
@@ -79,7 +71,7 @@ func (s *Service) renewClaims(ctx context.Context, tenant string) {
 		return
 	}
 	ids := slices.Sorted(maps.Keys(due))
-	s.visitNodeLists(known, func(nodes []model.NodeID) {
+	renewOn := func(ctx context.Context, nodes []model.NodeID) {
 		renewalContext, cancel := context.WithTimeout(ctx, renewalTimeout)
 		defer cancel()
 		// A claim that is not renewed only makes other slices encode its entries.
@@ -93,21 +85,25 @@ func (s *Service) renewClaims(ctx context.Context, tenant string) {
 					lackingNodes[rangeIndex] = nodes[rangeIndex]
 				}
 			}
-			s.restoreClaim(ctx, tenant, due[ids[index]], lackingNodes)
+			if slices.Max(lackingNodes) != "" {
+				s.metrics.restoredClaims.Inc()
+				s.restoreClaim(ctx, tenant, due[ids[index]], lackingNodes)
+			}
 			return nil
 		})
-	})
+	}
+	s.startOnStandbys(ctx, known, func(ctx context.Context) { renewOn(ctx, known.Next) })
+	renewOn(ctx, known.Nodes)
 }
 
 // restoreClaim gives the claim of open to those of nodes that are not empty.
 func (s *Service) restoreClaim(ctx context.Context, tenant string, open openSlice, nodes []model.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
+	divided := open.claimedRows.divideByRange(len(nodes))
 	_, _ = callTables[struct{}](ctx, s, tableCall[claimRequest]{
 		tenant: tenant, nodes: nodes, method: transport.MethodRestoreClaim, getRequest: func(index int) *claimRequest {
-			s.metrics.restoredClaims.Inc()
-			rows := open.claimedRows.selectRange(Range{Index: index, Count: len(nodes)})
-			return &claimRequest{SliceID: open.id, Source: open.source, Rows: rows}
+			return &claimRequest{SliceID: open.id, Source: open.source, Rows: divided[index]}
 		},
 	})
 }

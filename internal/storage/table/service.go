@@ -41,9 +41,9 @@ const (
 type Cluster interface {
 	// GetOwner returns the node that commits the tenant's slices.
 	GetOwner(tenant string) model.NodeID
-	// ChooseTableNodes returns a node for each range, and at least one. current is empty, or is the previous result. Only a failure
-	// should make nodes differ from it. next is empty, or is what a handover should make of nodes. It must not call the Service.
-	ChooseTableNodes(tenant string, current []model.NodeID) (nodes, next []model.NodeID)
+	// ChooseTableNodes returns the successors of layout.Nodes and layout.Next, which are empty at first. The first result has at least
+	// one node. isLoaded is parallel to next. It must not call the Service.
+	ChooseTableNodes(tenant string, nodes, next []model.NodeID, isLoaded []bool) (_, _ []model.NodeID)
 	// ListWorkers returns, for each of placementKeys, the reachable node that most likely caches the objects with that key.
 	ListWorkers(tenant string, placementKeys []uint64) []model.NodeID
 	IsReachable(node model.NodeID) bool
@@ -139,7 +139,7 @@ func (s *Service) RegisterMethods(server *transport.Server) {
 	}
 }
 
-// Run calls Maintain, and prepares the handovers of tables, until ctx ends.
+// Run calls Maintain, and keeps the standby tables loaded, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var preloads sync.WaitGroup
 	defer preloads.Wait()

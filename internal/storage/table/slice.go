@@ -182,7 +182,7 @@ func (l *Slice) ClaimRows(ctx context.Context, rows []Row) ([]Kind, error) {
 		}
 	}
 	if open := l.setClaimedRows(divideRows(newRows, 1)[0].batch, known); open.claimedRows != nil {
-		s.restoreClaim(ctx, l.tenant, open, known.listIncomingNodes())
+		s.startOnStandbys(ctx, known, func(ctx context.Context) { s.restoreClaim(ctx, l.tenant, open, known.Next) })
 	}
 	return kinds, nil
 }

@@ -105,7 +105,7 @@ func TestHandoverEndsOnlyOnceTheNextNodesHaveAllRows(t *testing.T) {
 	c.usesHandovers.Store(true)
 	c.setTableNodes(3)
 	finish := c.startSlowSlice(4, c.newSource(), newRun(500, 600))
-	require.Equal(t, 1, c.countClaims(3, Range{Count: 1}))
+	c.waitUntil(func() bool { return c.countClaims(3, Range{Count: 1}) == 1 })
 	c.waitUntil(func() bool { return slices.Equal(c.nodes[0].getKnownLayout(testTenant).Nodes, []model.NodeID{"3"}) })
 	require.Equal(t, 500, testutil.ToFloat64(c.nodes[3].metrics.loadedRows))
 	require.Equal(t, 1, finish())
@@ -121,4 +121,24 @@ func TestNewOwnerKeepsTheTablesOfItsCallers(t *testing.T) {
 	c.nodes[1].mergeLayout(testTenant, known)
 	require.Equal(t, known.Nodes, require.Value(c.nodes[1].listTableNodes(t.Context(), testTenant)))
 	require.Equal(t, known.Nodes, require.Value(c.nodes[2].listTableNodes(t.Context(), testTenant)))
+}
+
+func TestStandbyReplacesATableWithoutALoadOrASecondWrite(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 5, nil)
+	c.standbyNodes.Store(&[]model.NodeID{"3", "4"})
+	c.publishRun(newRun(0, 500))
+	finishFirst := c.startSlowSlice(1, c.newSource(), newRun(400, 600))
+	c.waitUntil(func() bool {
+		standby := require.Value(c.nodes[4].ensureTable(tableKey{Tenant: testTenant, Range: Range{Index: 1, Count: 2}}))
+		standby.mutex.RLock()
+		defer standby.mutex.RUnlock()
+		return standby.current != nil && len(standby.current.objects) == 1 && standby.current.objects[0].isIndexed.Load() && len(standby.claims) == 1
+	})
+	loadedCount := testutil.ToFloat64(c.nodes[4].metrics.loadedRows)
+	c.nodes[2].server.Close()
+	c.setTableNodes(1, 4)
+	finishSecond := c.startSlowSlice(0, c.newSource(), newRun(0, 700))
+	require.Equal(t, [2]int{1, 1}, [2]int{finishFirst(), finishSecond()})
+	require.Equal(t, [2]float64{700, loadedCount}, [2]float64{float64(c.countCheckedEntries()), testutil.ToFloat64(c.nodes[4].metrics.loadedRows)})
 }

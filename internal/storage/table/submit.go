@@ -140,29 +140,38 @@ func (l *Slice) sendCommit(ctx context.Context, owner model.NodeID, mayLoadRows 
 	return reply, nil
 }
 
-// sendObjectRows sends the rows of the objects to the tables.
+// sendObjectRows sends the rows of the objects to the tables and their standbys.
 func (l *Slice) sendObjectRows(ctx context.Context) {
 	s := l.service
 	defer s.measurePhase("send_rows")()
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
-	defer cancel()
-	s.visitNodeLists(s.getKnownLayout(l.tenant), func(nodes []model.NodeID) {
-		requests := make([]uploadRequest, len(nodes))
-		for index := range l.objects {
-			uploaded := &l.objects[index]
-			if !uploaded.IsChecked && !uploaded.IsSpare {
-				continue
-			}
-			described := newSliceObject(&uploaded.Object, uploaded.arrivals)
-			for rangeIndex, rows := range uploaded.rows.divideByRange(len(nodes)) {
-				request := &requests[rangeIndex]
-				request.SliceID, request.Objects = l.open.id, append(request.Objects, uploadedRows{Object: described, IsSpare: uploaded.IsSpare, Rows: rows})
-			}
-		}
+	known := s.getKnownLayout(l.tenant)
+	send := func(ctx context.Context, nodes []model.NodeID, requests []uploadRequest) {
+		ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+		defer cancel()
 		_, _ = callTables[struct{}](ctx, s, tableCall[uploadRequest]{
 			tenant: l.tenant, nodes: nodes, method: transport.MethodAddObjectRows, getRequest: func(index int) *uploadRequest { return &requests[index] },
 		})
-	})
+	}
+	requests := l.newUploadRequests(len(known.Nodes))
+	nextRequests := requests
+	if len(known.Next) > 0 && len(known.Next) != len(known.Nodes) {
+		nextRequests = l.newUploadRequests(len(known.Next))
+	}
+	send(ctx, known.Nodes, requests)
+	s.startOnStandbys(ctx, known, func(ctx context.Context) { send(ctx, known.Next, nextRequests) })
+}
+
+func (l *Slice) newUploadRequests(rangeCount int) []uploadRequest {
+	requests := slices.Repeat([]uploadRequest{{SliceID: l.open.id}}, rangeCount)
+	for index := range l.objects {
+		if uploaded := &l.objects[index]; uploaded.IsChecked || uploaded.IsSpare {
+			described := newSliceObject(&uploaded.Object, uploaded.arrivals)
+			for rangeIndex, rows := range uploaded.rows.divideByRange(rangeCount) {
+				requests[rangeIndex].Objects = append(requests[rangeIndex].Objects, uploadedRows{Object: described, IsSpare: uploaded.IsSpare, Rows: rows})
+			}
+		}
+	}
+	return requests
 }
 
 // hasLostHolder reports whether an entry of the spare objects is neither committed nor claimed, so that waiting cannot help.

@@ -20,9 +20,10 @@ type tenantState struct {
 	namedRoots  []*namedRoot
 	lastListing *rootDelta
 
-	// layout is the latest known one. The owner counts the successive preloads of its next nodes.
-	layout       layout
-	preloadCount int
+	// layout is the latest known one. The owner counts the successive preloads of its next nodes, the last of which sent preloadedListing.
+	layout           layout
+	preloadCounts    map[placedTable]int
+	preloadedListing *rootDelta
 
 	// openSlices holds the slices of this node, and reservations those that it knows as their owner, by their IDs.
 	openSlices   map[uint64]*openSlice
@@ -48,6 +49,19 @@ func (s *Service) updateTenant(tenant string, update func(*tenantState)) {
 	}
 	state.lastUse = s.environment.MonotonicNow()
 	update(state)
+}
+
+// selectTenants returns the sorted tenants whose state isSelected accepts.
+func (s *Service) selectTenants(isSelected func(*tenantState) bool) (tenants []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for tenant, state := range s.tenants {
+		if isSelected(state) {
+			tenants = append(tenants, tenant)
+		}
+	}
+	slices.Sort(tenants)
+	return tenants
 }
 
 // namedRoot is a manifest as a caller sends it to the tables.

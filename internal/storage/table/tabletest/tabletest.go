@@ -33,7 +33,7 @@ func NewService(store *catalog.Store, horizon time.Duration,
 func (*singleNode) GetOwner(string) model.NodeID  { return nodeID }
 func (*singleNode) IsReachable(model.NodeID) bool { return true }
 
-func (*singleNode) ChooseTableNodes(string, []model.NodeID) (nodes, next []model.NodeID) {
+func (*singleNode) ChooseTableNodes(string, []model.NodeID, []model.NodeID, []bool) (nodes, next []model.NodeID) {
 	return []model.NodeID{nodeID}, nil
 }
 
