@@ -119,8 +119,6 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.DurationVar(&config.Policy.FlushAge, "flush-interval", 0, "age at which data is flushed to the bucket (default 1m)")
 	flags.DurationVar(&config.Policy.PublishAge, "publish-interval", 0, "age at which flushed data is split by tenant (default 30m)")
 	flags.DurationVar(&config.Policy.PackAge, "pack-interval", 0, "further time for which the smallest tenants share objects (default 13h, or 0 if --publish-interval is set)")
-	flags.IntVar(&config.MinPartitionsForTasks, "experimental-partition-tasks", 8,
-		"let replicas list and search the records of tenants with at least this many `partitions`; 0 for none")
 	flags.BoolVar(&config.AppendsPromptly, "prompt-appends", false,
 		"replicate each larger push at once, which saves about 10 ms and costs more CPU time on a busy node")
 	flags.DurationVar(&config.CompactionInterval, "compaction-interval", compactor.DefaultCompactionInterval, "mean time between passes of compaction and retention; the other maintenance timers are multiples of it")

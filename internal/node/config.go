@@ -55,8 +55,6 @@ type Config struct {
 	DiskLimit int64
 	// Policy sets when data is flushed and published. Zero fields take defaults.
 	Policy replica.Policy
-	// MinPartitionsForTasks, unless it is 0, is the size of a read set from which log searches send partition tasks.
-	MinPartitionsForTasks int
 	// AppendsPromptly keeps the records of larger pushes from waiting up to 20 ms for each other on a busy node.
 	AppendsPromptly bool
 	// CompactionInterval takes its default if it is 0. DeletionDelay is how long replaced objects stay in the bucket.

@@ -64,10 +64,7 @@ func (n *node) newQuerier(s *services, lister *quorum.Client) *query.Services {
 		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries,
 	}
 	config.PartitionLister = lister
-	config.UsesPartitionTasks = func(partitionCount int) bool {
-		minCount := n.config.MinPartitionsForTasks
-		return minCount > 0 && partitionCount >= minCount && s.versions.IsActive(plan.PartitionTasksFeature)
-	}
+	config.UsesPartitionTasks = func() bool { return s.versions.IsActive(plan.PartitionTasksFeature) }
 	config.Tables, config.UsesTables = s.tables, s.usesSlices
 	if s.ingester != nil {
 		config.Records = s.ingester

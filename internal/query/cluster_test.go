@@ -118,7 +118,7 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*query.Config
 				Scheduler: sched.New(2), Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
 				GetRetention: func(string) time.Duration { return 0 }, GetDeletions: c.getDeletions,
 				Versions:        version.NewGate(version.Supported),
-				PartitionLister: c, UsesPartitionTasks: func(int) bool { return c.usesPartitionTasks.Load() },
+				PartitionLister: c, UsesPartitionTasks: c.usesPartitionTasks.Load,
 			},
 			Server: server, Records: c, Bucket: bucket.NewSharded(c.store),
 		}

@@ -63,9 +63,13 @@ const (
 	maxWait = 500 * time.Millisecond
 	// A class defers up to maxDeferredCount waiters, unless one of those has waited for maxDeferredAge, or it has
 	// refused one within overloadTime. A deferred waiter is never refused, so only the query timeout bounds its wait.
-	maxDeferredCount = 64
-	maxDeferredAge   = 3 * time.Second
-	overloadTime     = 20 * time.Second
+	//
+	// That age does not limit the first maxSlowDeferredCount waiters while queries finish at shorter intervals. They may be
+	// the slow panels of a dashboard.
+	maxDeferredCount     = 64
+	maxSlowDeferredCount = 32
+	maxDeferredAge       = 3 * time.Second
+	overloadTime         = 20 * time.Second
 )
 
 // getPermitCount returns the permits of c that any query may take, for a max_concurrent_queries of limit. A narrow query mostly
@@ -107,7 +111,7 @@ type tenantState struct {
 type classState struct {
 	// Both lists of waiters are in arrival order.
 	recentWaiters, deferredWaiters []*Ticket
-	refusalTime                    time.Time
+	refusalTime, finishTime        time.Time
 	runningCount                   int
 	// runningCountsByKind has no zeros.
 	runningCountsByKind map[string]int
@@ -233,6 +237,7 @@ func (t *Ticket) Release() {
 		class.removeWaiter(t)
 	} else {
 		class.countRunning(t.kind, -1)
+		class.finishTime = time.Now()
 		state.admitWaiters()
 	}
 	if state.ticketCount--; state.ticketCount == 0 {
@@ -243,7 +248,8 @@ func (t *Ticket) Release() {
 // The remaining methods require the gate's mutex.
 
 func (s *classState) mayDefer() bool {
-	isDraining := len(s.deferredWaiters) == 0 || time.Since(s.deferredWaiters[0].arrivalTime) < maxDeferredAge
+	isDraining := len(s.deferredWaiters) == 0 || time.Since(s.deferredWaiters[0].arrivalTime) < maxDeferredAge ||
+		len(s.deferredWaiters) < maxSlowDeferredCount && time.Since(s.finishTime) < maxDeferredAge
 	return isDraining && len(s.deferredWaiters) < maxDeferredCount && time.Since(s.refusalTime) >= overloadTime
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 )
 
@@ -71,8 +70,6 @@ func TestExcessSearchesLeaveTheGoodputAndQuickAnswers(t *testing.T) {
 	}
 }
 
-const refusedDashboardIssue = "A slow dashboard can get 429"
-
 func (w *sharedWorker) checkRefusals() error {
 	if count := len(w.refusalLatencies); count > 0 {
 		return fmt.Errorf("%d queries were refused, expected none", count)
@@ -102,9 +99,7 @@ func TestLoadsThatEndByThemselvesAreNotRefused(t *testing.T) {
 }
 
 func TestSlowPanelsThatLoadOneByOneAreNotRefused(t *testing.T) {
-	knownbug.Expect(t, refusedDashboardIssue, "queries were refused", func() error {
-		return runTwoBatches(t, 30, 2*time.Second, 300*time.Millisecond)
-	})
+	require.NoError(t, runTwoBatches(t, 30, 2*time.Second, 300*time.Millisecond))
 }
 
 func TestSuddenOverloadLeavesNoLongBacklog(t *testing.T) {

@@ -19,6 +19,9 @@ const (
 	partitionProcedure wire.Procedure[scanParameters, collection] = transport.ProcedureSearchPartition
 	// minPartitionBatchWeight keeps the scan of a backlog on few of its node's cores.
 	minPartitionBatchWeight = 4 * minBatchWeight
+	// Pushes use as few partitions as their load needs, so the quotas allow for a result in usedPartitionFraction of them. A
+	// tenant with the smallest shard thus never needs a second round.
+	usedPartitionFraction = 0.4
 	// A search whose records have under a sparseDivisor-th of its limit would outlast the first window of objects.
 	sparseDivisor = 32
 )
@@ -80,7 +83,8 @@ func (s *search) collectFromPartitions(ctx context.Context, scan *plan.Partition
 		partitions[index], indexes[&s.sources[index]] = &s.sources[index], index
 	}
 	for pending := s.listPending(); len(pending) > 0; pending = s.listPending() {
-		expectedCount := float64(s.collector.Limit-s.countFinalEntries(pending[0].start)) / float64(len(pending))
+		missingCount := float64(s.collector.Limit - s.countFinalEntries(pending[0].start))
+		expectedCount := missingCount / max(usedPartitionFraction*float64(len(pending)), 1)
 		job := plan.PartitionJob[scanParameters, collection]{
 			Procedure: partitionProcedure,
 			Prepare: func(index int) (*scanParameters, model.TimeRange) {

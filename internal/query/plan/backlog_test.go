@@ -61,7 +61,7 @@ func (l *countingLister) List(ctx context.Context, tenant string, timeRange mode
 func TestLargeShardListsABurstOnceAndReservesItsMemory(t *testing.T) {
 	lister := &countingLister{}
 	query := &Query{tenant: "acme", coordinator: NewCoordinator(Config{
-		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes), Lister: lister, UsesPartitionTasks: func(int) bool { return true },
+		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes), Lister: lister, UsesPartitionTasks: func() bool { return true },
 		Rings: ring.NewStaticProvider(ringtest.NewRing(t, ringtest.NewNodes(3))),
 	})}
 	defer query.releaseListing()

@@ -51,10 +51,9 @@ type Config struct {
 	Rings   ring.Provider
 	Lister  Lister
 	Catalog *catalog.Catalog
-	// PartitionLister serves partition tasks. UsesPartitionTasks, which may be nil, reports whether the queries of a tenant
-	// with partitionCount partitions send those.
+	// PartitionLister serves partition tasks. UsesPartitionTasks, which may be nil, reports whether all nodes serve them.
 	PartitionLister    PartitionLister
-	UsesPartitionTasks func(partitionCount int) bool
+	UsesPartitionTasks func() bool
 	// MinRollupObjects is the number of objects that roll-ups must replace to be worth a further part of a scope. No result depends
 	// on it, so tests lower it.
 	MinRollupObjects int64

@@ -66,8 +66,7 @@ func (q *Query) UsesPartitionTasks() bool {
 
 func (q *Query) usesPartitionTasks(current *ring.Ring) bool {
 	isEnabled := q.coordinator.config.UsesPartitionTasks
-	return isEnabled != nil && current != nil && quorum.CanDivideListing(current, q.tenant) &&
-		isEnabled(len(current.GetReadSet(q.tenant)))
+	return isEnabled != nil && isEnabled() && current != nil && quorum.CanDivideListing(current, q.tenant)
 }
 
 // ScanPartitions calls work, which sends partition tasks within timeRange, and again from the start under each newer
