@@ -40,14 +40,23 @@ func isSmallPush(request *Request) bool {
 // request.Body nor charges the tenant.
 func (d *Distributor) WaitForBatch(request *Request, connection *Connection) (batching quorum.Batching, end func()) {
 	source := pushSource{d.getTenant(request.Tenant), connection}
-	batching = d.batcher.begin(d.config.Clock.Now(), source, isSmallPush(request))
+	isSmall := isSmallPush(request)
+	batching = d.batcher.begin(d.config.Clock.Now(), source, isSmall)
 	switch {
 	case batching.IsHeld():
 		d.metrics.batchedPushes.Inc()
 	case batching == quorum.Aligned && !d.mayAlign(request):
 		batching = quorum.NotBatched
 	}
-	return batching, func() { d.batcher.end(source, batching) }
+	if isSmall {
+		source.tenant.pacer.beginPush()
+	}
+	return batching, func() {
+		if isSmall {
+			source.tenant.pacer.endPush()
+		}
+		d.batcher.end(source, batching)
+	}
 }
 
 // pushSource is the tenant of a push, and its connection or nil.

@@ -30,6 +30,7 @@ type tenantState struct {
 	isWaiting atomic.Bool
 	// retries schedules the pushes that get 429 from this node.
 	retries admission.RetrySchedule
+	pacer   pushPacer
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
