@@ -14,13 +14,18 @@ import (
 // sharedSectionBytes approximates the memory of a Section with its Object, its key and its bounds.
 const sharedSectionBytes = 768
 
+// leafKey names a leaf by its first object, so that a rewritten leaf usually replaces its predecessor in the cache. The
+// resends of a large tenant rewrite dozens of leaves a second.
 type leafKey struct {
-	tenant string
-	id     catalog.ObjectID
+	tenant      string
+	firstObject catalog.ObjectID
 }
 
-// leafSections is parallel to the objects of a leaf. An element is nil until a query has selected its object.
-type leafSections []atomic.Pointer[Section]
+type leafSections struct {
+	id catalog.ObjectID
+	// sections is parallel to the objects of the leaf. An element is nil until a query has selected its object.
+	sections []atomic.Pointer[Section]
+}
 
 // newSection retains nothing of the page of listed, whose roll-ups can be large.
 func newSection(listed *catalog.Object) *Section {
@@ -39,13 +44,14 @@ func newSection(listed *catalog.Object) *Section {
 	return &built.section
 }
 
-// addLeaf adds the objects of leaf that request selects within the time range of sources.
+// addLeaf adds the objects of leaf, which has some, that request selects within the time range of sources.
 func (r *Reader) addLeaf(request *Request, leaf catalog.Leaf, sources *Snapshot) {
-	key := leafKey{request.Tenant, leaf.ID}
+	key := leafKey{request.Tenant, leaf.Objects[0].ID}
 	shared, isCached := r.leaves.Get(key)
-	if !isCached {
-		if shared = make(leafSections, len(leaf.Objects)); leaf.ID != (catalog.ObjectID{}) {
-			r.leaves.Set(key, shared, int64(len(shared))*sharedSectionBytes)
+	if !isCached || shared.id != leaf.ID {
+		shared = leafSections{leaf.ID, make([]atomic.Pointer[Section], len(leaf.Objects))}
+		if leaf.ID != (catalog.ObjectID{}) {
+			r.leaves.Set(key, shared, int64(len(leaf.Objects))*sharedSectionBytes)
 		}
 	}
 	for index := range leaf.Objects {
@@ -53,10 +59,10 @@ func (r *Reader) addLeaf(request *Request, leaf catalog.Leaf, sources *Snapshot)
 		if !object.Section.TimeRange.Overlaps(sources.TimeRange) || !request.selectsObject(object) {
 			continue
 		}
-		section := shared[index].Load()
+		section := shared.sections[index].Load()
 		if section == nil {
 			section = newSection(object)
-			shared[index].Store(section)
+			shared.sections[index].Store(section)
 		}
 		sources.Sections = append(sources.Sections, section)
 	}
