@@ -121,7 +121,7 @@ func (c *testCluster) checkSliceCount(expected int64) (messageBytes int64) {
 // BenchmarkCountOfUncheckedSlices compares the unchecked objects of a burst on 64 nodes. With -cpu 1, the time is the CPU
 // time of all nodes.
 func BenchmarkCountOfUncheckedSlices(b *testing.B) {
-	for _, objectCount := range []int64{1000, 4000} {
+	for _, objectCount := range []int64{1000, 4000, 16_000} {
 		b.Run(fmt.Sprint("objects=", objectCount), func(b *testing.B) {
 			c := newTestCluster(b, 64, useAllWorkers(b))
 			expected := c.publishSlices(objectCount, 100)
