@@ -16,7 +16,13 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 1. Searches for new lines get only 8 permits, and each lists every partition twice. Share one listing among the queries that wait together.
 2. Partition tasks fail under a backlog, and fall back to the listing. Their metric lacks the cause. They cover only filtered backward searches.
 3. Scans of records cost 700 ns a line, so the backlog must be encoded data before searches can be independent of it.
-4. The owner spends 3.5 µs on each object of a search, and 460 ms on a histogram of 51,000 checked objects. Deltas and incremental totals are not built.
+
+## Counts ([counts of a burst](decisions/counts-of-a-burst.md))
+
+1. None of that has run at full size. `ringlog_querier_count_phase_seconds` shows which fan-out sets the tail.
+2. A count waits for a listing, for all table nodes, and for tasks that each call all table nodes again. The tasks could scan while the tables begin. A call of a table cannot be hedged without standby tables.
+3. The owner still passes over each object, at 1.5 µs, and lists each record. Deltas, totals on the owner and partition tasks for counts are not built.
+4. A first filtered count costs 65 ns a line. Statistics, volumes and queries with several leaves or passes use no subqueries.
 
 ## Push path ([refusals](decisions/refusals-before-the-body.md), [congested links](decisions/congested-links.md), [slow nodes](decisions/slow-and-stopping-nodes.md))
 

@@ -42,6 +42,8 @@ second of all nodes, their CBOR, and the garbage collector. Nobody waits for tha
 
 ## Counts
 
+[Later changes](counts-of-a-burst.md) replaced the fallback that the table of decisions below describes.
+
 `BenchmarkCountOfResends` in `internal/query` counts one service by level over 30 objects and 360 uncommitted pushes of
 the benchmark's workload. The figures are CPU milliseconds of three nodes: the median and the worst of three runs, on a
 shared machine.

@@ -25,8 +25,10 @@ import (
 // failure selects it only for a small overlay: a costlier fallback would sustain the overload that caused it.
 
 const (
-	// quickBeginTimeout is how long a count with a cheap comparison waits for a table.
-	quickBeginTimeout = 500 * time.Millisecond
+	// tableCallTimeout is how long a count waits for a table. A machine that loses half of its CPU time takes up to 2 s.
+	tableCallTimeout = 4 * time.Second
+	// quickTableTimeout replaces it for a count whose comparison is cheap.
+	quickTableTimeout = 500 * time.Millisecond
 	// tableFailoverTimeout covers the replacement of a table node and the loading of its successor.
 	tableFailoverTimeout = 20 * time.Second
 	tableRetryDelay      = 200 * time.Millisecond
@@ -168,11 +170,11 @@ func getTaskOrder(source plan.Source) int64 {
 func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeRange model.TimeRange,
 	isComparisonCheap bool,
 ) (start int64, _ error) {
-	beginTimeout, beginTime := tableCallTimeout, time.Now()
+	callTimeout, beginTime := tableCallTimeout, time.Now()
 	if isComparisonCheap {
-		beginTimeout = quickBeginTimeout
+		callTimeout = quickTableTimeout
 	}
-	beginContext, cancel := context.WithTimeout(ctx, beginTimeout)
+	beginContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	running, err := l.config.Tables.BeginCount(beginContext, l.query.GetTenant(), whole.listed.GetManifest(), timeRange)
 	defer func() { go l.config.Tables.EndCount(ctx, &running) }()
@@ -196,7 +198,10 @@ func (l *leafQuery) countThroughTables(ctx context.Context, whole overlay, timeR
 		Procedure: tableProcedure, Sources: sources, IsLight: l.isLight, MinBatchWeight: minBatchWeight,
 		IsAllOrNothing: true,
 		Prepare: func(indexes []int, _ int) *tableParameters {
-			return &tableParameters{Leaf: l.name, Sum: l.sumParameters, Cell: whole.cell, Count: running, SourceIndexes: indexes}
+			return &tableParameters{
+				Leaf: l.name, Sum: l.sumParameters, Cell: whole.cell, Count: running, SourceIndexes: indexes,
+				CallTimeout: callTimeout,
+			}
 		},
 		Collect: func(_ []int, _ *tableParameters, result *tableResult) error {
 			if result.LimitMessage != "" {

@@ -27,8 +27,6 @@ const (
 	maxPendingRows, pendingRowBytes = 64 << 10, 112
 	// copyPositionBytes is the memory of a copy until the second scan.
 	copyPositionBytes = 8
-	// tableCallTimeout is how long a count waits for a table. A machine that loses half of its CPU time takes up to 2 s.
-	tableCallTimeout = 4 * time.Second
 )
 
 type tableParameters struct {
@@ -40,6 +38,8 @@ type tableParameters struct {
 	// SourceIndexes holds the number of each source within the count, which is the same in every attempt. The
 	// sections come first, and then the records.
 	SourceIndexes []int `cbor:"5,keyasint"`
+	// CallTimeout is how long the task waits for a table.
+	CallTimeout time.Duration `cbor:"6,keyasint"`
 }
 
 type tableResult struct {
@@ -211,7 +211,7 @@ func (t *tableTask) sendPendingRows(ctx context.Context) error {
 	}
 	var kinds []table.Kind
 	if err := t.task.RunBlocking(ctx, func() (err error) {
-		callContext, cancel := context.WithTimeout(ctx, tableCallTimeout)
+		callContext, cancel := context.WithTimeout(ctx, t.parameters.CallTimeout)
 		defer cancel()
 		kinds, err = t.config.Tables.AddCountRows(callContext, &t.parameters.Count, t.pending, t.pendingSources)
 		switch {
