@@ -38,7 +38,11 @@ func (e *PublishedRecordsError) Error() string {
 // RequestFlush calls done once every record that the replica holds now is in the bucket, whichever replica uploads it.
 // cancel withdraws the request. It counts as a method of the replica.
 func (r *Replica) RequestFlush(done func()) (cancel func()) {
-	cancel = r.flusher.addRequest(r.recordIDs.Union(r.damagedIDs), done)
+	return r.requestFlush(r.recordIDs.Union(r.damagedIDs), done)
+}
+
+func (r *Replica) requestFlush(ids model.IDSet, done func()) (cancel func()) {
+	cancel = r.flusher.addRequest(ids, done)
 	r.isSummaryDue = true
 	r.advance()
 	return cancel
@@ -56,10 +60,8 @@ func (r *Replica) advanceFlush(now time.Time) {
 		return
 	}
 	candidates := r.listFlushCandidates(now)
-	if !r.isStopping() {
-		_, slicedIDs := r.summarizeSlices(now)
-		candidates.available = candidates.available.Subtract(slicedIDs)
-	}
+	_, slicedIDs := r.summarizeSlices(now)
+	candidates.available = candidates.available.Subtract(slicedIDs)
 	if batch := r.selectFlushBatch(now, &candidates); batch != nil {
 		r.startFlush(now, batch)
 	}

@@ -57,6 +57,8 @@ type holdings struct {
 	lastStoreNumber        uint64
 	// largeRecordCounts counts the records with isLarge by tenant. It has no zero.
 	largeRecordCounts map[string]int
+	// largeProgressTimes has the same keys. It holds when the last of those records was dropped, or else the first one stored.
+	largeProgressTimes map[string]time.Time
 	// recordBytes and flushBytes are the sums of Size and of estimateFlushBytes.
 	// largeFlushBytes is the part of flushBytes that belongs to records with isLarge.
 	recordBytes, flushBytes, largeFlushBytes int64
@@ -77,8 +79,8 @@ type holdings struct {
 func newHoldings() holdings {
 	return holdings{
 		records: map[model.ID]*Record{}, tenantRecords: map[string][]*Record{}, largeRecordCounts: map[string]int{},
-		timeIndexes:     map[string]timeIndex{},
-		placementCounts: map[uint64]int{},
+		timeIndexes:        map[string]timeIndex{},
+		largeProgressTimes: map[string]time.Time{}, placementCounts: map[uint64]int{},
 	}
 }
 
@@ -125,7 +127,9 @@ func (r *Replica) addRecord(record *Record) {
 	*queue = append(*queue, record)
 	if record.isLarge {
 		r.largeFlushBytes += record.estimateFlushBytes()
-		r.largeRecordCounts[record.Tenant]++
+		if r.largeRecordCounts[record.Tenant]++; r.largeRecordCounts[record.Tenant] == 1 {
+			r.largeProgressTimes[record.Tenant] = record.storeTime
+		}
 	}
 }
 
@@ -136,7 +140,7 @@ func (r *Replica) dropRecords(ids model.IDSet) { r.unlistRecords(ids, r.environm
 func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 	ids = r.recordIDs.Union(r.damagedIDs).Intersect(ids)
 	dropped := map[*Record]bool{}
-	tenantCounts, largeCount := map[string]int{}, 0
+	tenantCounts, largeCount, now := map[string]int{}, 0, r.environment.Now()
 	for id := range ids.All() {
 		record := r.records[id]
 		dropped[record] = true
@@ -146,9 +150,11 @@ func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 		r.flushBytes -= record.estimateFlushBytes()
 		if record.isLarge {
 			largeCount++
+			r.largeProgressTimes[record.Tenant] = now
 			r.largeFlushBytes -= record.estimateFlushBytes()
 			if r.largeRecordCounts[record.Tenant]--; r.largeRecordCounts[record.Tenant] == 0 {
 				delete(r.largeRecordCounts, record.Tenant)
+				delete(r.largeProgressTimes, record.Tenant)
 			}
 		}
 		r.countPlacement(record.countedPlacement, -1)

@@ -45,12 +45,12 @@ type sliceJobs struct {
 
 func (r *Replica) usesSlices() bool { return r.config.UsesSlices != nil && r.config.UsesSlices() }
 
-// summarizeSlices returns the tenants whose slices fail on this replica, and the records in the running slices of the others.
+// summarizeSlices returns the tenants whose slices fail on this replica, and the records that flushes must leave to its running slices.
 func (r *Replica) summarizeSlices(now time.Time) (failingTenants []string, runningIDs model.IDSet) {
 	for tenant, slicer := range r.slicers {
 		if slicer.summarize(now).IsFailing {
 			failingTenants = append(failingTenants, tenant)
-		} else {
+		} else if !r.hasFallback(tenant, now) {
 			runningIDs = runningIDs.Union(slicer.running)
 		}
 	}
@@ -70,11 +70,8 @@ func (r *Replica) advanceSlices(now time.Time) {
 	r.sliceScanTime = now.Add(TickInterval / 2)
 	candidates := r.listFlushCandidates(now)
 	candidates.available = selectClass(candidates.available, true)
-	isConnected := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) })
 	for _, tenant := range slices.Sorted(maps.Keys(r.largeRecordCounts)) {
-		if !isConnected && r.areSlicesFailing(now, tenant) {
-			r.startFallback(tenant, now.Add(fallbackTime), "a slice has failed, and the replica has no peer")
-		}
+		r.startDueFallback(now, tenant, &candidates)
 		if !r.hasFallback(tenant, now) {
 			r.startDueSlices(now, tenant, &candidates)
 		}

@@ -158,17 +158,29 @@ func TestSlicedTenantUsesLevel0IfWaitingCannotHelp(t *testing.T) {
 	}
 }
 
-func TestRequestWaitsForStalledSlices(t *testing.T) {
+func TestRequestSelectsLevel0OnlyIfNoSliceIsCommitted(t *testing.T) {
 	p := newSlicingPartition(t)
+	p.appendFullSlices(maxEncodingSlices)
 	isDone := false
 	p.nodes[2].RequestFlush(func() { isDone = true })
-	p.runFor(time.Second)
+	for index := range maxEncodingSlices - 1 {
+		p.runFor(maxStallTime - 2*time.Second)
+		p.slices[index].done(nil)
+	}
+	p.runFor(maxStallTime - 2*time.Second)
+	p.requireNoFlush()
+	p.slices[maxEncodingSlices-1].onUpload()
+	p.runFor(5 * time.Second)
+	requireEqualSlices(t, "the completions", []bool{isDone}, true)
+}
+
+func TestFullDiskWaitsForStalledSlices(t *testing.T) {
+	p := newSlicingPartition(t)
+	p.nodes[0].RequestEarlyFlush()
+	p.runFor(maxSliceAge + time.Second)
 	p.slices[0].done(errInjected)
 	p.runFor(2 * encodingTimeout)
 	p.requireNoFlush()
-	p.slices[1].done(nil)
-	p.runEvents()
-	requireEqualSlices(t, "the completions", []bool{isDone}, true)
 }
 
 func TestRecordsThatASliceHasOmittedAreSlicedAgain(t *testing.T) {

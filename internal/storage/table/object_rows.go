@@ -10,7 +10,6 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/recovery"
@@ -36,7 +35,7 @@ const (
 // cachedRows is the content of a file in the disk cache.
 type cachedRows struct {
 	_    struct{} `cbor:",toarray"`
-	ID   catalog.ObjectID
+	Key  string
 	Rows batch
 }
 
@@ -45,7 +44,7 @@ func (o *object) getRowsKey() string { return o.getKey() + ".rows" }
 
 // cacheRows caches all rows of an object until they have passed the horizon.
 func (s *Service) cacheRows(described *object, rows batch) {
-	if data, err := encodeMessage(cachedRows{ID: described.ID, Rows: rows}); err == nil {
+	if data, err := encodeMessage(cachedRows{Key: described.getKey(), Rows: rows}); err == nil {
 		s.config.DiskCache.Write(described.getRowsKey(), []diskcache.Range{{Data: data}}, s.config.Horizon+idleTimeout)
 	}
 }
@@ -56,7 +55,7 @@ func (s *Service) readCachedRows(described *object) (_ batch, isCached bool) {
 	if data == nil {
 		return nil, false
 	}
-	if decodeMessage(data, &cached) != nil || cached.ID != described.ID || int64(cached.Rows.countRows()) != described.Section.EntryCount {
+	if decodeMessage(data, &cached) != nil || cached.Key != described.getKey() || int64(cached.Rows.countRows()) != described.Section.EntryCount {
 		s.config.DiskCache.Remove(described.getRowsKey())
 		return nil, false
 	}

@@ -109,7 +109,7 @@ func (p *partition) requestEarlyFlush() {
 	if p.ingester.config.Disk.GetFault() != nil {
 		p.replica.ReportDiskFault()
 	}
-	p.cancelEarlyFlush, p.earlyFlushTime = p.replica.RequestFlush(func() {}), p.Now()
+	p.cancelEarlyFlush, p.earlyFlushTime = p.replica.RequestEarlyFlush(), p.Now()
 }
 
 func (p *partition) removeFile(path string) {
