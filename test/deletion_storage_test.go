@@ -31,7 +31,9 @@ func (s textSearch) isInSource(source block.Source) (isFound bool) {
 	for entries.Next() {
 		run := entries.Run()
 		isFound = isFound || strings.Contains(string(run.Key), s.text) ||
-			slices.ContainsFunc(run.Entries, func(entry model.Entry) bool { return strings.Contains(string(entry.Line), s.text) })
+			slices.ContainsFunc(run.Entries, func(entry model.Entry) bool {
+				return strings.Contains(string(entry.Line), s.text) || strings.Contains(string(entry.Metadata), s.text)
+			})
 	}
 	requireNoError(s.t, entries.Err())
 	return isFound

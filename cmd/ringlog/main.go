@@ -47,6 +47,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newAdminCommand(), newClusterCommand(), newObjstoreCommand(), newPushCommand(), newQueryCommand(),
 		newRulesCommand(), newServeCommand(), newTailCommand(), newVersionCommand())
 	root.AddCommand(newExportCommand(), newImportCommand(), newLabelsCommand(), newSeriesCommand(),
-		newTenantTokenCommand())
+		newTenantTokenCommand(), newIngestionPreviewCommand())
 	return root
 }

@@ -2,9 +2,13 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
+	"strconv"
 
 	"ringlog/internal/usage"
 )
@@ -42,4 +46,15 @@ func PrintUsage(output io.Writer, rows []usage.Row) {
 		})
 	}
 	printTable(output, table)
+	table = [][]string{{"DAY", "TENANT", "INGESTION RULE", "LINES", "BYTES"}}
+	for _, row := range rows {
+		for _, name := range slices.Sorted(maps.Keys(row.RuleEffects)) {
+			effect := row.RuleEffects[name]
+			table = append(table, []string{row.Day, row.Tenant, name, strconv.FormatInt(effect.LineCount, 10), formatBytes(effect.ByteCount)})
+		}
+	}
+	if len(table) > 1 {
+		fmt.Fprintln(output)
+		printTable(output, table)
+	}
 }

@@ -49,6 +49,7 @@ func (s *server) registerRoutes() {
 	s.handleRead("/detected_fields", s.serveDetectedFields)
 	s.handleRead("/detected_field/{name}/values", s.serveDetectedFields)
 	s.handleRead("/patterns", s.servePatterns)
+	s.handleRead("/ingestion_rules/preview", s.serveIngestionPreview)
 	s.handleRead("/format_query", s.serveFormatQuery)
 	s.handleRead("/drilldown-limits", s.serveDrilldownLimits)
 	// serveTail authorizes the request itself, since a browser sends its credentials as subprotocols.

@@ -287,6 +287,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		ResolveArrival:      s.firstArrivals.ResolveArrival,
 		CheckOwnerUnchanged: s.tenants.CheckOwnerUnchanged, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
+		CountRuleEffects: s.usage.CountRuleEffects, GetRedactionSecret: s.tenants.GetRedactionSecret, DailyStore: s.usage,
 		AlignsAppends:           !n.config.AppendsPromptly,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})

@@ -139,7 +139,7 @@ func (b *builder) takeProblem(describeStream func() string) bool {
 func (b *builder) checkSize() {
 	storedBytes := b.retiredBytes + len(b.storage)
 	if storedBytes > b.storageLimit || len(b.scratch) > b.sizeLimit {
-		b.fail(getSizeError(b.sizeLimit))
+		b.fail(GetSizeError(b.sizeLimit))
 	} else if len(b.storage) > cap(b.storage)*7/8 {
 		remainingBytes, marginBytes := b.storageLimit-storedBytes, storedBytes/8
 		b.retiredBytes, b.storage = storedBytes, make([]byte, 0, min(2*storedBytes, remainingBytes+marginBytes))

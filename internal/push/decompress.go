@@ -91,8 +91,9 @@ type decompressor struct {
 	checkpoint             func() error
 }
 
-// getSizeError returns the error for output that exceeds sizeLimit.
-func getSizeError(sizeLimit int) error {
+// GetSizeError returns the error for output that exceeds sizeLimit.
+// GetSizeError returns the error of a push that needs a buffer larger than sizeLimit.
+func GetSizeError(sizeLimit int) error {
 	if sizeLimit < MaxBodyBytes {
 		return ErrSizeUnderestimated
 	}
@@ -133,7 +134,7 @@ func (d *decompressor) decodeZstd(body []byte, sizeLimit int) ([]byte, error) {
 		case !errors.Is(err, zstd.ErrDecoderSizeExceeded):
 			return nil, newEncodingError(err)
 		case size == sizeLimit:
-			return nil, getSizeError(sizeLimit)
+			return nil, GetSizeError(sizeLimit)
 		}
 	}
 }
@@ -179,7 +180,7 @@ func (d *decompressor) inflate(body []byte, encoding Encoding, sizeLimit int) ([
 		}
 	}
 	if length > sizeLimit {
-		return nil, getSizeError(sizeLimit)
+		return nil, GetSizeError(sizeLimit)
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, newEncodingError(err)
@@ -202,7 +203,7 @@ func (d *decompressor) decodeSnappy(body []byte, sizeLimit int) ([]byte, error) 
 	switch {
 	case err != nil:
 	case length > sizeLimit:
-		return nil, getSizeError(sizeLimit)
+		return nil, GetSizeError(sizeLimit)
 	case length > maxSnappyRatio*len(body):
 		err = s2.ErrCorrupt
 	default:

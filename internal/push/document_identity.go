@@ -62,7 +62,7 @@ func hasFraction(timestamp int64, unit time.Duration) bool {
 // hasDocumentID reports whether metadata has an ID that the tenant's limits have not truncated.
 func hasDocumentID(metadata model.Metadata) (hasID bool) {
 	for name := range metadata.All() {
-		hasID = string(name) == documentIDName // truncationMarker would follow it.
+		hasID = string(name) == documentIDName // TruncationMarker would follow it.
 	}
 	return hasID
 }

@@ -74,7 +74,7 @@ func TestRejectedDocumentsAreKeptWithoutExpiredOrDeletedText(t *testing.T) {
 		index, document, expectedLine, expectedCause string
 		expectedTimestamp                            int64
 	}{
-		{"a", long, long[:60-len(truncationSuffix)] + truncationSuffix, "too_long", eventTime},
+		{"a", long, long[:60-len(TruncationSuffix)] + TruncationSuffix, "too_long", eventTime},
 		{"a", future, future, "too_new", testTime},
 		{"a", `{"@timestamp":"now"}`, `{"@timestamp":"now"}`, "invalid", testTime},
 		{strings.Repeat("x", MaxLabelValueBytes+1), testDocument, testDocument, "invalid", eventTime},
@@ -90,6 +90,6 @@ func TestRejectedDocumentsAreKeptWithoutExpiredOrDeletedText(t *testing.T) {
 		checkEqual(t, []byte{ItemRejected | ItemKept}, []byte(batch.Rejection.Items))
 		entry := batch.Runs[0].Entries[0]
 		checkEqual(t, []any{test.expectedLine, test.expectedTimestamp}, []any{string(entry.Line), entry.Timestamp})
-		checkEqual(t, true, strings.HasPrefix(string(entry.Metadata), string(model.AppendMetadataPair(nil, rejectionMarker, test.expectedCause))))
+		checkEqual(t, true, strings.HasPrefix(string(entry.Metadata), string(model.AppendMetadataPair(nil, RejectionMarker, test.expectedCause))))
 	}
 }

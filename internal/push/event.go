@@ -280,7 +280,7 @@ func (e *eventDecoder) addEvent(timestamp int64, line []byte) (isAccepted bool) 
 	}
 	// An event can have two bytes.
 	if len(e.entries) >= e.sizeLimit/minEntryBytes {
-		e.fail(getSizeError(e.sizeLimit))
+		e.fail(GetSizeError(e.sizeLimit))
 		return false
 	}
 	acceptedCount := e.batch.EntryCount

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"ringlog/internal/model"
-	"ringlog/internal/tenant"
 )
 
 // testTime is a whole second, and the arrival time of test pushes.
@@ -115,28 +114,36 @@ func gzipRequest(request *Request) *Request {
 }
 
 var defaultLimits = Limits{
-	Retention: tenant.DefaultLimits.Retention, MaxLineBytes: tenant.DefaultLimits.MaxLineBytes,
-	MaxMetadataBytes: tenant.DefaultLimits.MaxMetadataBytes, MaxMetadataPairs: tenant.DefaultLimits.MaxMetadataPairs,
+	Retention: 30 * 24 * time.Hour, MaxLineBytes: referenceLineBytes,
+	MaxMetadataBytes: referenceMetadataBytes, MaxMetadataPairs: referenceMetadataPairs,
 }
 
 // decodeBatch decodes as the distributor does.
 func decodeBatch(decoder *Decoder, request *Request) (Batch, error) {
+	return decodeBatchWithin(decoder, request, defaultLimits)
+}
+
+func decodeBatchWithin(decoder *Decoder, request *Request, limits Limits) (Batch, error) {
 	sizeLimit, err := EstimateSize(request)
 	if err != nil {
 		return Batch{}, err
 	}
-	batch, err := decoder.Decode(request, defaultLimits, sizeLimit)
+	batch, err := decoder.Decode(request, limits, sizeLimit)
 	for errors.Is(err, ErrSizeUnderestimated) {
 		sizeLimit = RaiseSizeLimit(sizeLimit)
-		batch, err = decoder.Decode(request, defaultLimits, sizeLimit)
+		batch, err = decoder.Decode(request, limits, sizeLimit)
 	}
 	return batch, err
 }
 
 func decodeEntries(request *Request) (entries []outputEntry, rejection Rejection, err error) {
+	return decodeEntriesWithin(request, defaultLimits)
+}
+
+func decodeEntriesWithin(request *Request, limits Limits) (entries []outputEntry, rejection Rejection, err error) {
 	decoder := AcquireDecoder()
 	defer decoder.Release()
-	batch, err := decodeBatch(decoder, request)
+	batch, err := decodeBatchWithin(decoder, request, limits)
 	for _, run := range batch.Runs {
 		labels := run.Key.Labels().String()
 		for _, entry := range run.Entries {

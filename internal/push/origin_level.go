@@ -42,7 +42,7 @@ func GetEarlierLevel(key model.StreamKey, entry *model.Entry) (_ model.Level, is
 	}
 	var pairs []metadataPair
 	for name, value := range entry.Metadata.All() {
-		if string(name) == truncationMarker {
+		if string(name) == TruncationMarker {
 			return 0, false // A level field may have been dropped.
 		}
 		pairs = append(pairs, metadataPair{name: name, value: value})

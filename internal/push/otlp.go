@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/status"
 )
 
@@ -76,6 +77,14 @@ type otlpDecoder struct {
 	members []metadataPair
 	// transcoded holds the protobuf form of a JSON body.
 	transcoded []byte
+
+	// The other fields serve only an OTLPConfig. recordStreams has streams of the current resource, by the formatted labels that
+	// their records add to resourceLabels.
+	checkpoints    *checkpoint.Counter
+	resourceLabels model.Labels
+	recordStreams  map[string]currentStream
+	// currentRecordLabels is the key of the current stream in recordStreams.
+	currentRecordLabels string
 }
 
 // decodeOTLP decodes an export. Each entry gets a copy of its resource and scope attributes, so a small body can
@@ -104,6 +113,9 @@ func (d *Decoder) decodeOTLP(request *Request, message []byte) {
 func (d *otlpDecoder) decodeProtobuf(builder *builder, message []byte) {
 	d.builder = builder
 	d.acceptsMissingTimestamp = true
+	if d.limits.OTLP != nil {
+		d.checkpoints = checkpoint.NewCounter(d.limits.callCheckpoint)
+	}
 	for resourceLogs := range d.readChildren(message, "the export", exportResourceLogsTag, exportResourceLogsTag) {
 		d.decodeResourceLogs(resourceLogs)
 	}
@@ -156,21 +168,34 @@ func (d *otlpDecoder) beginResourceStream() {
 		d.mergePairs()
 	}
 	others := d.pairs[:0]
-	for _, pair := range d.pairs {
-		if !slices.Contains(labelAttributes, viewString(pair.name)) {
-			others = append(others, pair)
-			continue
+	for index := range d.pairs {
+		if pair := &d.pairs[index]; d.isResourceLabel(pair) {
+			d.addAttributeLabel(pair)
+		} else {
+			others = append(others, *pair)
 		}
-		if !utf8.Valid(pair.value) {
-			pair.value = bytes.ToValidUTF8(pair.value, []byte("\uFFFD"))
-		}
-		d.addLabel(pair.name, d.truncateText(&d.scratch, pair.value, MaxLabelValueBytes, truncatedLabels))
-	}
-	if len(d.labels) == 0 {
-		d.labels = append(d.labels, model.Label{Name: model.ServiceNameLabel, Value: unknownServiceName})
 	}
 	d.pairs = others
 	d.inheritPairs()
+	if d.hasRecordLabels() {
+		d.deferResourceStream()
+	} else {
+		d.beginAttributeStream()
+	}
+}
+
+func (d *otlpDecoder) addAttributeLabel(pair *metadataPair) {
+	value := pair.value
+	if !utf8.Valid(value) {
+		value = bytes.ToValidUTF8(value, []byte("\uFFFD"))
+	}
+	d.addLabel(pair.name, d.truncateText(&d.scratch, value, MaxLabelValueBytes, truncatedLabels))
+}
+
+func (d *otlpDecoder) beginAttributeStream() {
+	if len(d.labels) == 0 {
+		d.labels = append(d.labels, model.Label{Name: model.ServiceNameLabel, Value: unknownServiceName})
+	}
 	d.beginStream()
 }
 
@@ -218,7 +243,7 @@ func (d *otlpDecoder) decodeRecord(message []byte) {
 		case recordBodyTag:
 			body = fields.bytes
 		case recordSeverityTextTag:
-			d.addField("severity_text", fields.bytes)
+			d.addField(severityTextName, fields.bytes)
 		case recordEventNameTag:
 			d.addField("event_name", fields.bytes)
 		case recordSeverityNumberTag:
@@ -240,6 +265,9 @@ func (d *otlpDecoder) decodeRecord(message []byte) {
 	if len(body) == 0 {
 		// The message of such a record may be under another name.
 		d.addAttributes(message, unknownMemberTag, rankRecord)
+	}
+	if d.hasRecordLabels() {
+		d.selectRecordStream()
 	}
 	d.pairs = slices.Insert(d.pairs, 0, d.inherited...)
 	d.truncated |= d.inheritedTruncation
@@ -299,7 +327,9 @@ func (d *otlpDecoder) addNestedAttributes(message []byte, tag fieldTag, rank pai
 			continue
 		}
 		if name, text, isShort := cutShortTextAttribute(fields.bytes); isShort && depth == 0 {
-			d.addMetadata(name, text, rank)
+			if !d.isDropped(name, rank) {
+				d.addMetadata(name, text, rank)
+			}
 			continue
 		}
 		name, encodedValue := d.readPair(fields.bytes)
@@ -307,13 +337,16 @@ func (d *otlpDecoder) addNestedAttributes(message []byte, tag fieldTag, rank pai
 		case value.tag == valueMapTag:
 			d.path = append(append(d.path[:prefixLength], name...), pathSeparator)
 			d.addNestedAttributes(value.bytes, listElementTag, rank, depth+1)
+		case depth == 0 && d.isDropped(name, rank):
 		case depth == 0:
 			// name is part of the message, so it needs no copy.
 			d.addMetadata(name, d.formatValue(&d.scratch, value), rank)
 			d.checkSize()
 		default:
 			d.path = append(d.path[:prefixLength], name...)
-			d.addPair(viewString(d.path), d.formatValue(&d.scratch, value), rank)
+			if !d.isDropped(d.path, rank) {
+				d.addPair(viewString(d.path), d.formatValue(&d.scratch, value), rank)
+			}
 		}
 	}
 }

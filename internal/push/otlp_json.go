@@ -48,7 +48,7 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 	}
 	switch {
 	case len(dst) > s.builder.sizeLimit:
-		s.builder.fail(getSizeError(s.builder.sizeLimit))
+		s.builder.fail(GetSizeError(s.builder.sizeLimit))
 	case depth > maxMessageDepth:
 		s.skipValue(depth)
 		return dst, false
@@ -68,7 +68,7 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 		}
 		switch {
 		case len(dst) > s.builder.sizeLimit:
-			s.builder.fail(getSizeError(s.builder.sizeLimit))
+			s.builder.fail(GetSizeError(s.builder.sizeLimit))
 		case s.peek() == 'n':
 			s.skipValue(depth)
 		case field == nil:
@@ -130,7 +130,7 @@ func transcodeMistypedAttribute(dst []byte, s *jsonScanner, field protoreflect.F
 	}
 	for name := range s.readMembers() {
 		if len(dst) > s.builder.sizeLimit {
-			s.builder.fail(getSizeError(s.builder.sizeLimit))
+			s.builder.fail(GetSizeError(s.builder.sizeLimit))
 		}
 		if text := s.readText(); text != nil && key == nil {
 			dst = appendTextPair(dst, tag, name, text)

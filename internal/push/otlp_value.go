@@ -78,10 +78,10 @@ func appendScalar(dst []byte, value anyValue) []byte {
 func (d *otlpDecoder) appendJSON(dst []byte, value anyValue, depth int) []byte {
 	if depth > maxNestingDepth {
 		d.truncated |= truncatedNesting
-		return append(dst, `"`+truncationSuffix+`"`...)
+		return append(dst, `"`+TruncationSuffix+`"`...)
 	}
 	if len(dst)+len(value.bytes) > d.sizeLimit {
-		d.fail(getSizeError(d.sizeLimit))
+		d.fail(GetSizeError(d.sizeLimit))
 	}
 	isNonFinite := value.tag == valueDoubleTag && !(math.Abs(math.Float64frombits(value.number)) <= math.MaxFloat64)
 	switch {
@@ -121,7 +121,7 @@ func (d *otlpDecoder) appendJSONObject(dst, message []byte, depth int) []byte {
 	fields := d.readFields(message)
 	for fields.next() {
 		if len(d.members)*memberBytes > d.sizeLimit {
-			d.fail(getSizeError(d.sizeLimit))
+			d.fail(GetSizeError(d.sizeLimit))
 		} else if fields.tag == listElementTag {
 			name, value := d.readPair(fields.bytes)
 			d.members = append(d.members, metadataPair{name: name, value: value})
@@ -159,7 +159,7 @@ func (d *otlpDecoder) appendJSONString(dst, text []byte) []byte {
 		case character == '\t':
 			dst = append(dst, `\t`...)
 		case len(dst) > d.sizeLimit:
-			d.fail(getSizeError(d.sizeLimit))
+			d.fail(GetSizeError(d.sizeLimit))
 			return dst
 		default:
 			dst = fmt.Appendf(dst, `\u%04x`, character)

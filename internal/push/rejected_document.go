@@ -5,8 +5,8 @@ import (
 	"math"
 )
 
-// rejectionMarker is the metadata pair of an entry that stands for a rejected document. Its value is the cause.
-const rejectionMarker = "ringlog_rejected"
+// RejectionMarker is the metadata pair of an entry that stands for a rejected document. Its value is the cause.
+const RejectionMarker = "ringlog_rejected"
 
 // keepRejected adds an entry for the document that addEvent has just rejected, and reports whether that entry is valid.
 // The entry is an ordinary one of the document's stream, so searches, deletions and the retention apply to it. It has
@@ -29,7 +29,7 @@ func (e *eventDecoder) keepRejected(timestamp int64, line []byte) bool {
 		cause = "too_long"
 	}
 	addMarkedEvent := func(cause string, timestamp int64, line []byte) bool {
-		e.addMetadata(viewBytes(rejectionMarker), viewBytes(cause), rankField)
+		e.addMetadata(viewBytes(RejectionMarker), viewBytes(cause), rankField)
 		return e.addEvent(timestamp, e.truncateText(&e.storage, line, maxLineBytes, truncatedLine))
 	}
 	return addMarkedEvent(cause, timestamp, line) || addMarkedEvent("deleted", missingTimestamp, nil)

@@ -45,6 +45,10 @@ type Limits struct {
 	EarliestTime, LatestTime time.Time
 	// IsDeleted, if not nil, selects the entries that a delete request would erase after their acknowledgement. Its error ends the decoding.
 	IsDeleted func(key model.StreamKey, timestamp int64, line []byte) (bool, error)
+	// AdjustTruncation, if not nil, may lower the length at which a text is truncated.
+	AdjustTruncation func(text []byte, length int) int
+	// OTLP, if not nil, replaces the default mapping of attributes.
+	OTLP *OTLPConfig
 	// Checkpoint, if not nil, is called at short intervals. It may block, and its error ends the decoding.
 	Checkpoint func() error
 }

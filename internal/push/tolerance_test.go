@@ -66,8 +66,8 @@ func TestOTLPJSONRecordIsKeptWhateverItsValues(t *testing.T) {
 		`"attributes":{}`:                              {},
 		`"severityNumber":"INFO","flags":-1`:           {"severity_number": "INFO", "flags": "-1"},
 
-		withValue(nest(`{"kvlistValue":{"values":[{"key":"k","value":`, `}]}}`)): {truncationMarker: "nesting"},
-		withValue(nest(`{"arrayValue":{"values":[`, `]}}`)): {truncationMarker: "nesting",
+		withValue(nest(`{"kvlistValue":{"values":[{"key":"k","value":`, `}]}}`)): {TruncationMarker: "nesting"},
+		withValue(nest(`{"arrayValue":{"values":[`, `]}}`)): {TruncationMarker: "nesting",
 			"a": strings.Repeat("[", maxNestingDepth+1) + `"...[truncated]"` + strings.Repeat("]", maxNestingDepth+1)},
 	} {
 		body := `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":1.800000000000000001e18,"body":{"stringValue":"x"},` + members + `}]}]}]}`
@@ -96,7 +96,7 @@ func TestCollidingNamesAllSurvive(t *testing.T) {
 
 func checkTruncated(t *testing.T, original, actual string, minBytes, maxBytes int) {
 	t.Helper()
-	prefix, isMarked := strings.CutSuffix(actual, truncationSuffix)
+	prefix, isMarked := strings.CutSuffix(actual, TruncationSuffix)
 	if !isMarked || !strings.HasPrefix(original, prefix) || !utf8.ValidString(actual) || len(actual) < minBytes || len(actual) > maxBytes {
 		t.Fatalf("expected a marked prefix of %d to %d bytes, actual %d bytes: %.40q", minBytes, maxBytes, len(actual), actual)
 	}
@@ -108,9 +108,9 @@ func TestOversizedMetadataIsTruncatedInEveryFormat(t *testing.T) {
 	for _, request := range []*Request{newJSONRequest(stream), newProtobufRequest(stream),
 		newOTLPRequest(t, nil, &logs.LogRecord{Attributes: newAttributes("stack", stack, "user", "ann")}, &logs.LogRecord{})} {
 		entries := mustDecode(t, request)
-		checkTruncated(t, stack, entries[0].Metadata["stack"], 63<<10, 64<<10-len("stackuserann"+truncationMarker+"metadata"))
+		checkTruncated(t, stack, entries[0].Metadata["stack"], 63<<10, 64<<10-len("stackuserann"+TruncationMarker+"metadata"))
 		delete(entries[0].Metadata, "stack")
-		checkEqual(t, []pairs{{"user": "ann", truncationMarker: "metadata"}, {}}, []pairs{entries[0].Metadata, entries[1].Metadata})
+		checkEqual(t, []pairs{{"user": "ann", TruncationMarker: "metadata"}, {}}, []pairs{entries[0].Metadata, entries[1].Metadata})
 	}
 }
 
@@ -123,7 +123,7 @@ func TestOversizedOTLPRecordKeepsItsFields(t *testing.T) {
 	entry := mustDecode(t, newOTLPRequest(t, newAttributes("service.name", long), record))[0]
 	checkTruncated(t, long, entry.Line, 1<<20-1, 1<<20)
 	checkTruncated(t, long, strings.Split(entry.Labels, `"`)[1], MaxLabelValueBytes-1, MaxLabelValueBytes)
-	checkEqual(t, []any{128, "WARN", "labels,line,metadata"}, []any{len(entry.Metadata), entry.Metadata["severity_text"], entry.Metadata[truncationMarker]})
+	checkEqual(t, []any{128, "WARN", "labels,line,metadata"}, []any{len(entry.Metadata), entry.Metadata["severity_text"], entry.Metadata[TruncationMarker]})
 }
 
 func TestLargeResourceOfManyRecordsIsKeptInBoundedMemory(t *testing.T) {
@@ -136,7 +136,7 @@ func TestLargeResourceOfManyRecordsIsKeptInBoundedMemory(t *testing.T) {
 		if err != nil || batch.EntryCount != test.recordCount || batch.RawBytes > 2*MaxBodyBytes {
 			t.Fatalf("%+v: actual %d entries of %d bytes, error %v", test, batch.EntryCount, batch.RawBytes, err)
 		}
-		checkEqual(t, test.isTruncated, strings.Contains(string(batch.Runs[0].Entries[0].Metadata), truncationMarker))
+		checkEqual(t, test.isTruncated, strings.Contains(string(batch.Runs[0].Entries[0].Metadata), TruncationMarker))
 	}
 }
 

@@ -8,11 +8,11 @@ import (
 )
 
 // An agent never resends a rejected entry, and an oversized attribute is usually the stack trace of the line that
-// matters most. So the entry is kept: each truncated text ends in truncationSuffix, and the metadata pair
-// truncationMarker lists the truncated parts.
+// matters most. So the entry is kept: each truncated text ends in TruncationSuffix, and the metadata pair
+// TruncationMarker lists the truncated parts.
 const (
-	truncationSuffix = "...[truncated]"
-	truncationMarker = "ringlog_truncated"
+	TruncationSuffix = "...[truncated]"
+	TruncationMarker = "ringlog_truncated"
 	// minTruncatedValueBytes is the length below which pairs are dropped instead of values being shortened further.
 	minTruncatedValueBytes = 64
 )
@@ -43,10 +43,13 @@ func (b *builder) truncateText(buffer *[]byte, text []byte, maxBytes int, part t
 		return text
 	}
 	b.truncated |= part
-	suffix := truncationSuffix[:min(len(truncationSuffix), maxBytes)]
+	suffix := TruncationSuffix[:min(len(TruncationSuffix), maxBytes)]
 	length := maxBytes - len(suffix)
 	for minLength := max(0, length-utf8.UTFMax+1); length > minLength && !utf8.RuneStart(text[length]); {
 		length--
+	}
+	if b.limits.AdjustTruncation != nil {
+		length = b.limits.AdjustTruncation(text, length)
 	}
 	start := len(*buffer)
 	*buffer = append(append(*buffer, text[:length]...), suffix...)
@@ -93,8 +96,8 @@ func (b *builder) applyMetadataLimits() {
 	if b.truncated == 0 && b.arePairsWithin(b.limits.MaxMetadataPairs, b.limits.MaxMetadataBytes) {
 		return
 	}
-	const maxMarkerBytes = len(truncationMarker + "labels,line,metadata,nesting")
+	const maxMarkerBytes = len(TruncationMarker + "labels,line,metadata,nesting")
 	b.truncatePairs(b.limits.MaxMetadataPairs-1, max(0, b.limits.MaxMetadataBytes-maxMarkerBytes))
-	b.pairs = append(b.pairs, metadataPair{[]byte(truncationMarker), b.truncated.appendNames(nil), truncationMarker, rankField})
+	b.pairs = append(b.pairs, metadataPair{[]byte(TruncationMarker), b.truncated.appendNames(nil), TruncationMarker, rankField})
 	b.mergePairs()
 }

@@ -78,6 +78,9 @@ func (c *Committer) CheckOverrides(ctx context.Context, sections Sections, isCon
 func (c *Committer) prepareChange(ctx context.Context, sections Sections, isConfirmed bool) (*change, error) {
 	prepared := &change{Overrides: make(map[string]Overrides, len(sections)), IsConfirmed: isConfirmed, BaseVersion: getBaseVersion(ctx)}
 	for id, section := range sections {
+		if err := c.config.Registry.checkIngestionLimits(id, section); err != nil {
+			return nil, err
+		}
 		prepared.Overrides[string(id)] = section
 	}
 	return prepared, prepared.findTenantsWithoutData(ctx, c.config.Registry, c.config.HasData)

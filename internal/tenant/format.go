@@ -20,6 +20,8 @@ const (
 	queryErasureFormat = teamTokenFormat
 	// cutoffFormat does the same in a root with a member of CutoffFeature.
 	cutoffFormat = teamTokenFormat
+	// ingestionLimitsFormat does the same in an object with a member of ingestionLimitsFeature.
+	ingestionLimitsFormat = teamTokenFormat
 	// firstChecksumFormat and all later formats, unknown ones included, end each object with the same checksum member.
 	firstChecksumFormat = 3
 
@@ -65,6 +67,8 @@ type root struct {
 	PendingFence tenantList `json:"pending_fence,omitzero"`
 	// UpgradeRingVersion is the version of the ring when suspendedByUpgrade began.
 	UpgradeRingVersion uint64 `json:"upgrade_ring_version,omitzero"`
+	// RedactionSecret is the result of GetRedactionSecret. It never changes once it is set.
+	RedactionSecret string `json:"redaction_secret,omitzero"`
 	// Backups is explained in query_erasure.go.
 	Backups [maxBackupRecords]backupRecord `json:"backups,omitzero"`
 	Pages   [pageCount]pageReference       `json:"pages"`

@@ -33,6 +33,10 @@ type Limits struct {
 	// AlertmanagerURLs and RemoteWriteURLs, unless empty, replace the node's receivers for the tenant's rules.
 	AlertmanagerURLs, RemoteWriteURLs URLList
 	Query                             QueryLimits
+	// MaxBytesPerDay is 0 if there is no limit.
+	MaxBytesPerDay int64
+	IngestionRules IngestionRules
+	OTLPConfig     OTLPConfig
 }
 
 // QueryLimits bounds the queries of one tenant. A zero field means no limit.
@@ -72,6 +76,9 @@ type Overrides struct {
 	MaxQueryLength         Duration        `yaml:"max_query_length,omitempty"          json:"max_query_length,omitzero"`
 	MaxQueryBytes          Quantity        `yaml:"max_query_bytes,omitempty"           json:"max_query_bytes,omitzero"`
 	MaxConcurrentQueries   Quantity        `yaml:"max_concurrent_queries,omitempty"    json:"max_concurrent_queries,omitzero"`
+	MaxBytesPerDay         Quantity        `yaml:"max_bytes_per_day,omitempty"         json:"max_bytes_per_day,omitzero"`
+	IngestionRules         IngestionRules  `yaml:"ingestion_rules,omitempty"           json:"ingestion_rules,omitzero"`
+	OTLPConfig             OTLPConfig      `yaml:"otlp_config,omitempty"               json:"otlp_config,omitzero"`
 }
 
 // Merge returns o with the non-zero fields of other replacing its own.
@@ -90,6 +97,9 @@ func (o Overrides) Merge(other Overrides) Overrides {
 		MaxQueryLength:         cmp.Or(other.MaxQueryLength, o.MaxQueryLength),
 		MaxQueryBytes:          cmp.Or(other.MaxQueryBytes, o.MaxQueryBytes),
 		MaxConcurrentQueries:   cmp.Or(other.MaxConcurrentQueries, o.MaxConcurrentQueries),
+		MaxBytesPerDay:         cmp.Or(other.MaxBytesPerDay, o.MaxBytesPerDay),
+		IngestionRules:         cmp.Or(other.IngestionRules, o.IngestionRules),
+		OTLPConfig:             cmp.Or(other.OTLPConfig, o.OTLPConfig),
 	}
 }
 
@@ -104,5 +114,8 @@ func (o Overrides) convertToLimits() Limits {
 		AlertmanagerURLs:       o.AlertmanagerURLs,
 		RemoteWriteURLs:        o.RemoteWriteURLs,
 		Query:                  QueryLimits{time.Duration(o.MaxQueryLength), int64(o.MaxQueryBytes), int(o.MaxConcurrentQueries)},
+		MaxBytesPerDay:         int64(o.MaxBytesPerDay),
+		IngestionRules:         o.IngestionRules,
+		OTLPConfig:             o.OTLPConfig,
 	}
 }

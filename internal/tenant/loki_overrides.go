@@ -24,6 +24,7 @@ var lokiKeys = map[string]lokiKey{
 	lokiRateKey:                             {equivalent: "baseline_bytes_per_second"},
 	"retention_period":                      {"retention", unlimitedRetention.String()},
 	"retention_stream":                      {equivalent: "retention_stream"},
+	"otlp_config":                           {equivalent: "otlp_config"},
 	"max_line_size":                         {equivalent: "max_line_bytes"},
 	"max_structured_metadata_size":          {equivalent: "max_metadata_bytes"},
 	"max_structured_metadata_entries_count": {equivalent: "max_metadata_pairs"},

@@ -128,7 +128,7 @@ func (s *Store) parseFile(content []byte) (File, error) {
 func (s *Store) applyFile(content []byte) error {
 	file, err := s.parseFile(content)
 	if err == nil {
-		err = file.checkNoStreamRetention()
+		err = file.checkOverrideOnlyKeys()
 	}
 	if err != nil {
 		return fmt.Errorf("configuration file %s: %w", s.config.FilePath, err)
@@ -246,6 +246,10 @@ func (s *Store) GetEffectiveValues(tenant string) Overrides {
 	file, content := s.file.Load(), s.content.Load()
 	values := defaultOverrides.Merge(file.Limits).Merge(file.Tenants[ID(tenant)]).Merge(content.getOverrides(tenant))
 	values.Retention = content.getRetention(tenant)
+	// Only a file can have these limits before the feature is active, and they would apply on some nodes only.
+	if values.hasIngestionLimits() && !content.getOverrides(tenant).hasIngestionLimits() && !s.IsFeatureActive(ingestionLimitsFeature) {
+		values.OTLPConfig, values.MaxBytesPerDay = "", 0
+	}
 	return values
 }
 

@@ -125,7 +125,7 @@ func (r *retentionRule) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
-func (f *File) checkNoStreamRetention() error {
+func (f *File) checkOverrideOnlyKeys() error {
 	all := f.Limits
 	for _, section := range f.Tenants {
 		all = all.Merge(section)
@@ -133,6 +133,10 @@ func (f *File) checkNoStreamRetention() error {
 	if all.StreamRetention != (StreamRetention{}) {
 		return errors.New("retention_stream is not allowed in a node's file, because it deletes lines; " +
 			"run 'ringlog admin tenant set TENANT retention_stream=LIST --confirm'")
+	}
+	if all.IngestionRules != "" {
+		return errors.New("ingestion_rules is not allowed in a node's file, because all nodes must have the same rules; " +
+			"run 'ringlog admin tenant set TENANT ingestion_rules=LIST' or 'ringlog admin tenant apply FILE'")
 	}
 	return nil
 }

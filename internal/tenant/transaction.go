@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 
@@ -163,6 +164,14 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 		if t.pages[index].needsErasureFormat() {
 			t.pages[index].Format = queryErasureFormat
 		}
+		for _, overrides := range t.pages[index].Overrides {
+			if overrides.hasIngestionLimits() {
+				t.pages[index].Format = ingestionLimitsFormat
+			}
+			if overrides.IngestionRules != "" && next.RedactionSecret == "" {
+				next.RedactionSecret = rand.Text()
+			}
+		}
 		t.pages[index].Changes.evictOldestChanges()
 		group.Go(func() error {
 			data, err := encodePage(&t.pages[index], &r.content.Load().pages[index])
@@ -171,6 +180,9 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 			}
 			return r.bucket.Put(ctx, key, data)
 		})
+	}
+	if next.RedactionSecret != "" {
+		next.Format = ingestionLimitsFormat
 	}
 	if err := group.Wait(); err != nil {
 		return keys, status.Errorf(status.Unavailable, "write the settings: %w", err)

@@ -162,3 +162,6 @@ var (
 	MethodReadCopy        = Method{ID: 842, Class: ClassBulk}    // a key, the Data of its catalog.Copy or nothing
 	MethodAddReceipts     = Method{ID: 843, Class: ClassControl} // []model.CommitReceipt, none
 )
+
+// MethodReportDailyBytes carries a report of write/dailylimit, and returns the day's total. It needs cluster version 3.
+var MethodReportDailyBytes = Method{ID: 880, Class: ClassControl}

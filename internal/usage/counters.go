@@ -12,7 +12,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
-	"ringlog/internal/envelope"
+	"ringlog/internal/ingestrules"
 	"ringlog/internal/parallel"
 )
 
@@ -26,14 +26,52 @@ const (
 type counters struct {
 	ScannedBytes int64 `cbor:"1,keyasint,omitempty"`
 	RefusedBytes int64 `cbor:"2,keyasint,omitempty"`
+	// LimitedBytes counts the stored pushes while the tenant has max_bytes_per_day. No day's document has it.
+	LimitedBytes int64 `cbor:"3,keyasint,omitempty" since:"3"`
+	// RuleEffects is immutable, so that copies can share it.
+	RuleEffects map[string]ingestrules.Effect `cbor:"4,keyasint,omitempty" since:"3"`
+}
+
+// combine returns the result of operation for each pair of sums in c and other.
+func (c counters) combine(other counters, operation func(x, y int64) int64) counters {
+	effects := c.RuleEffects
+	if len(other.RuleEffects) > 0 {
+		effects = make(map[string]ingestrules.Effect, len(c.RuleEffects))
+		maps.Copy(effects, c.RuleEffects)
+		for name, y := range other.RuleEffects {
+			x := effects[name]
+			effects[name] = ingestrules.Effect{LineCount: operation(x.LineCount, y.LineCount), ByteCount: operation(x.ByteCount, y.ByteCount)}
+		}
+	}
+	return counters{
+		ScannedBytes: operation(c.ScannedBytes, other.ScannedBytes), RefusedBytes: operation(c.RefusedBytes, other.RefusedBytes),
+		LimitedBytes: operation(c.LimitedBytes, other.LimitedBytes), RuleEffects: effects,
+	}
+}
+
+func (c counters) getMaximum(other counters) counters {
+	return c.combine(other, func(x, y int64) int64 { return max(x, y) })
+}
+
+func (c counters) isEqual(other counters) bool {
+	return c.ScannedBytes == other.ScannedBytes && c.RefusedBytes == other.RefusedBytes && c.LimitedBytes == other.LimitedBytes &&
+		maps.Equal(c.RuleEffects, other.RuleEffects)
 }
 
 type countersByTenant map[string]counters
 
-var countersCodec = document.NewCBORCodec[countersByTenant](envelope.Format{Magic: "RUC", Version: 1})
+// countersCodec writes version 2 for the counters of limits that need cluster version 3.
+var countersCodec = newMultiVersionCodec("RUC", 2, func(sums countersByTenant) byte {
+	for _, current := range sums {
+		if current.LimitedBytes > 0 || len(current.RuleEffects) > 0 {
+			return 2
+		}
+	}
+	return 1
+})
 
 func (c countersByTenant) addCounters(tenant string, added counters) {
-	c[tenant] = counters{c[tenant].ScannedBytes + added.ScannedBytes, c[tenant].RefusedBytes + added.RefusedBytes}
+	c[tenant] = c[tenant].combine(added, func(x, y int64) int64 { return x + y })
 }
 
 // dailyCounters holds all that this process has counted on one day. The process is the only writer of key, and writes running
@@ -56,8 +94,24 @@ func (s *Service) CountRefusedBytes(tenant string, byteCount int64) {
 	s.addCounters(tenant, counters{RefusedBytes: byteCount})
 }
 
+// CountRuleEffects adds to the tenant's sums of the current day.
+func (s *Service) CountRuleEffects(tenant string, effects map[string]ingestrules.Effect) {
+	s.addCounters(tenant, counters{RuleEffects: effects})
+}
+
+// CountLimitedBytes implements dailylimit.Store.
+func (s *Service) CountLimitedBytes(tenant string, byteCount int64) {
+	s.addCounters(tenant, counters{LimitedBytes: byteCount})
+}
+
+// ReadLimitedBytes implements dailylimit.Store.
+func (s *Service) ReadLimitedBytes(ctx context.Context, tenant string, day time.Time) (int64, error) {
+	sums, err := s.getRecentSums(ctx, day)
+	return sums[tenant].LimitedBytes, err
+}
+
 func (s *Service) addCounters(tenant string, added counters) {
-	if added == (counters{}) {
+	if added.isEqual(counters{}) {
 		return
 	}
 	day := s.config.Now().UTC().Truncate(dayDuration)

@@ -19,26 +19,37 @@ const (
 	dayDuration = 24 * time.Hour
 )
 
-var (
-	dayFormat = envelope.Format{Magic: "RUD", Version: 1}
-	// dayFormat2 is that of a document with HasOmissionCounts, or with an account that requires it.
-	dayFormat2 = envelope.Format{Magic: "RUD", Version: 2}
-)
+var dayFormat = envelope.Format{Magic: "RUD", Version: 1}
 
-func encodeDay(record dayRecord, version uint64) ([]byte, error) {
-	format := dayFormat
-	if record.HasOmissionCounts || slices.ContainsFunc(record.Accounts, func(a account) bool { return a.requiresDayFormat2() }) {
-		format = dayFormat2
+// dayCodec writes version 2 for HasOmissionCounts or an account that requires it, and version 3 for the effects of rules.
+var dayCodec = newMultiVersionCodec(dayFormat.Magic, 3, func(record dayRecord) byte {
+	switch {
+	case slices.ContainsFunc(record.Accounts, func(a account) bool { return len(a.Counters.RuleEffects) > 0 }):
+		return 3
+	case record.HasOmissionCounts || slices.ContainsFunc(record.Accounts, func(a account) bool { return a.requiresDayFormat2() }):
+		return 2
 	}
-	return document.NewCBORCodec[dayRecord](format).Encode(record, version)
-}
+	return 1
+})
 
-func decodeDay(data []byte) (dayRecord, uint64, error) {
-	record, version, err := document.NewCBORCodec[dayRecord](dayFormat2).Decode(data)
-	if errors.Is(err, envelope.ErrUnsupportedVersion) {
-		return document.NewCBORCodec[dayRecord](dayFormat).Decode(data)
+// newMultiVersionCodec returns a codec that reads the format versions up to maxVersion, and writes the lowest one that
+// a value needs, so that earlier releases read all that lacks their unknown fields.
+func newMultiVersionCodec[Value any](magic string, maxVersion byte, selectVersion func(Value) byte) document.Codec[Value] {
+	newCodec := func(formatVersion byte) document.Codec[Value] {
+		return document.NewCBORCodec[Value](envelope.Format{Magic: magic, Version: formatVersion})
 	}
-	return record, version, err
+	return document.Codec[Value]{
+		Encode: func(value Value, version uint64) ([]byte, error) {
+			return newCodec(selectVersion(value)).Encode(value, version)
+		},
+		Decode: func(data []byte) (value Value, version uint64, err error) {
+			err = envelope.ErrUnsupportedVersion
+			for formatVersion := maxVersion; formatVersion > 0 && errors.Is(err, envelope.ErrUnsupportedVersion); formatVersion-- {
+				value, version, err = newCodec(formatVersion).Decode(data)
+			}
+			return value, version, err
+		},
+	}
 }
 
 // formatDay returns the UTC day of instant. The results sort in the order of time.
@@ -96,7 +107,8 @@ func (s *Service) mayHaveUncountedOmission(ctx context.Context, tenant string) b
 
 // applyCounters takes the sums of all processes. Those only grow, unless an object is lost.
 func (a *account) applyCounters(sums counters) {
-	a.Counters = counters{max(a.Counters.ScannedBytes, sums.ScannedBytes), max(a.Counters.RefusedBytes, sums.RefusedBytes)}
+	sums.LimitedBytes = 0
+	a.Counters = a.Counters.getMaximum(sums)
 }
 
 // dayRecord is the content of a day's document.
@@ -135,7 +147,7 @@ func (r dayRecord) getAccount(tenant string) account {
 
 func newDayDocument(store bucket.Bucket, key string) document.Versioned[dayRecord] {
 	day := document.NewVersioned[dayRecord](store, key, dayFormat)
-	day.Codec = document.Codec[dayRecord]{Encode: encodeDay, Decode: decodeDay}
+	day.Codec = dayCodec
 	day.RepairAdvice = "restore its latest version, or abandon that day's usage by deleting both it and " + day.Marker.Key
 	return day
 }

@@ -105,9 +105,7 @@ func (s *Service) uploadCounterFile(ctx context.Context, name string) error {
 			return err
 		}
 		// The sums only grow, so either side has all counts of the other.
-		isLater := func(tenant string) bool {
-			return sums[tenant].ScannedBytes > stored[tenant].ScannedBytes || sums[tenant].RefusedBytes > stored[tenant].RefusedBytes
-		}
+		isLater := func(tenant string) bool { return !stored[tenant].getMaximum(sums[tenant]).isEqual(stored[tenant]) }
 		if slices.ContainsFunc(slices.Collect(maps.Keys(sums)), isLater) {
 			if err := store.Put(ctx, key, data); err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/ingestrules"
 	"ringlog/internal/memory"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
@@ -22,6 +23,8 @@ type Row struct {
 	StoredBytes   int64  `json:"stored_bytes"`
 	ScannedBytes  int64  `json:"scanned_bytes"`
 	RefusedBytes  int64  `json:"refused_bytes"`
+	// RuleEffects has the lines that each ingestion rule has dropped or redacted, by its name.
+	RuleEffects map[string]ingestrules.Effect `json:"ingestion_rules,omitempty"`
 	// IsFinal is set if the row never changes again.
 	IsFinal bool `json:"final"`
 	// IsStale is set if the day's latest sample could not measure all bytes of the tenant, or if the day omits some permanently.
@@ -31,12 +34,13 @@ type Row struct {
 // appendRow omits an account without any usage.
 func (r dayRecord) appendRow(rows []Row, day time.Time, a account) []Row {
 	isStale := a.IsStale || a.HasOmission
-	if a.getIngestedBytes() == 0 && a.Latest.StoredBytes == 0 && a.Counters == (counters{}) && !isStale {
+	if a.getIngestedBytes() == 0 && a.Latest.StoredBytes == 0 && a.Counters.isEqual(counters{}) && !isStale {
 		return rows
 	}
 	return append(rows, Row{
 		Day: formatDay(day), Tenant: a.Tenant, IngestedBytes: a.getIngestedBytes(), StoredBytes: a.Latest.StoredBytes,
 		ScannedBytes: a.Counters.ScannedBytes, RefusedBytes: a.Counters.RefusedBytes, IsFinal: r.IsFinal, IsStale: isStale,
+		RuleEffects: a.Counters.RuleEffects,
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"reflect"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 	"ringlog/internal/goldentest"
+	"ringlog/internal/ingestrules"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/sched"
@@ -119,7 +121,7 @@ func TestEachByteCountsOnOneDay(t *testing.T) {
 		expected.IsStale = test.measurement == nil || test.name == "rebuilt manifest"
 		c.measurement = test.measurement
 		c.advanceDays(1)
-		if actual := c.readAllRows()[index]; actual != expected {
+		if actual := c.readAllRows()[index]; !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: row = %+v, expected %+v", test.name, actual, expected)
 		}
 	}
@@ -189,9 +191,12 @@ func TestDamagedOpenDayIsComputedAgainAndADamagedFinalDayIsAnError(t *testing.T)
 
 func TestFormatsMatchTheirGoldenFiles(t *testing.T) {
 	goldentest.RequireMessage[BatchResult](t, "batch_result.cbor")
-	requireGoldenDocument(t, "v1.counters", countersCodec, countersByTenant{"acme": {1, 2}})
+	requireGoldenDocument(t, "v1.counters", countersCodec, countersByTenant{"acme": {ScannedBytes: 1, RefusedBytes: 2}})
+	effects := map[string]ingestrules.Effect{"health": {LineCount: 3, ByteCount: 4}}
+	requireGoldenDocument(t, "v2.counters", countersCodec, countersByTenant{"acme": {LimitedBytes: 5, RuleEffects: effects}})
+	requireGoldenDocument(t, "v3.day", dayCodec, dayRecord{Accounts: []account{{Tenant: "acme", Counters: counters{RuleEffects: effects}}}})
 	requireGoldenDocument(t, "v1.day", newDayDocument(nil, "").Codec, dayRecord{IsFinal: true, Accounts: []account{
-		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}, RecentBytes{}, 0, 0}, StartBytes: 4, Counters: counters{5, 6}, IsStale: true},
+		{Tenant: "acme", Latest: Measurement{1, 2, 3, 7, RecentBytes{8, 9, 10}, RecentBytes{}, 0, 0}, StartBytes: 4, Counters: counters{ScannedBytes: 5, RefusedBytes: 6}, IsStale: true},
 	}})
 	requireGoldenDocument(t, "v2.day", newDayDocument(nil, "").Codec, dayRecord{HasOmissionCounts: true, Accounts: []account{
 		{Tenant: "acme", Latest: Measurement{Retained: RecentBytes{1, 2, 3}, OmissionCount: 4, AbandonedBytes: 9}, HasOmission: true, Dropped: droppedBytes{5, 6, 7, 8}},

@@ -137,6 +137,34 @@ func createToken(t *testing.T, operator *client.Client, tenant string) string {
 
 func TestRealAgentsDeliverEveryLine(t *testing.T) {
 	t.Parallel()
+	runAgents(t, "", func(lineCount int, formatLine func(int) string) (input, expected []string) {
+		for index := range lineCount {
+			input = append(input, formatLine(index))
+		}
+		return input, input
+	})
+}
+
+// The lines that remain differ only in their redacted text.
+func TestIngestionRulesApplyToRealAgents(t *testing.T) {
+	t.Parallel()
+	const limits = `
+ingestion_rules:
+  - {action: drop, query: '{} |= "healthz"'}
+  - {action: redact, query: '{}', pattern: '\b4[0-9]{15}\b', replacement: CARD}
+  - {action: drop, query: '{} | log_file_name != ""'}
+otlp_config: {log_attributes: [{action: drop, attributes: [log.file.name]}]}`
+	runAgents(t, limits, func(lineCount int, _ func(int) string) (input, expected []string) {
+		for index := range lineCount / 10 {
+			input = append(input, fmt.Sprint("GET /healthz ", index), fmt.Sprintf("paid 4%015d", index))
+			expected = append(expected, "paid CARD")
+		}
+		return input, expected
+	})
+}
+
+// runAgents runs each of agentCases for a tenant with limits. listLines returns the input and the sorted stored lines.
+func runAgents(t *testing.T, limits string, listLines func(lineCount int, formatLine func(int) string) (input, expected []string)) {
 	const operatorToken = "operator-token-from-file"
 	tokenPath := filepath.Join(t.TempDir(), "operator-token")
 	require.NoError(t, os.WriteFile(tokenPath, []byte(operatorToken), 0o600))
@@ -150,12 +178,13 @@ func TestRealAgentsDeliverEveryLine(t *testing.T) {
 	for _, testCase := range agentCases {
 		t.Run(testCase.tenant, func(t *testing.T) {
 			token, directory := createToken(t, newClient(t, operatorToken), testCase.tenant), t.TempDir()
-			t.Parallel()
-			var expected []string
-			for index := range testCase.lineCount {
-				expected = append(expected, testCase.formatLine(index))
+			if limits != "" {
+				request := client.Request{Method: http.MethodPatch, Path: "/admin/tenants/" + testCase.tenant, Body: []byte(limits)}
+				require.Value(newClient(t, operatorToken).Do(t.Context(), request))
 			}
-			require.NoError(t, os.WriteFile(filepath.Join(directory, "input.log"), []byte(strings.Join(expected, "\n")+"\n"), 0o600))
+			t.Parallel()
+			input, expected := listLines(testCase.lineCount, testCase.formatLine)
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "input.log"), []byte(strings.Join(input, "\n")+"\n"), 0o600))
 			config := strings.NewReplacer("$ADDRESS", strings.TrimPrefix(nodeURL, "http://"), "$DIRECTORY", directory,
 				"$TENANT", testCase.tenant, "$TOKEN", token).Replace(testCase.program.inputConfig + testCase.outputConfig)
 			startTime := time.Now().Add(-time.Minute)

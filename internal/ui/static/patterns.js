@@ -111,6 +111,16 @@ function createPatternText(text) {
   return createElement("div", {}, createElement("code", {}, parts.slice(1)));
 }
 
+/** Appends the ingestion rule that drops the lines of query to the cell of a pattern, as a field to copy from. */
+function showDropRule(cell, query) {
+  const value = `{action: drop, query: '${query.replaceAll("'", "''")}'}`;
+  const field = createElement("input", { readonly: "", value, class: "drop-rule", "aria-label": "Ingestion rule" });
+  const help = "Test it with ringlog preview-ingestion. An operator then adds it to the tenant's ingestion_rules.";
+  cell.querySelector(".status")?.remove();
+  cell.append(createElement("div", { class: "status" }, field, help));
+  field.select();
+}
+
 /** Lists the patterns that have gained the most lines first. */
 export async function fetchPatternTable(search) {
   const { query, current, preceding, note } = await fetchEstimates(search);
@@ -120,6 +130,12 @@ export async function fetchPatternTable(search) {
   const totalCount = sumNumbers(rows.map(({ count }) => count));
   const createLevel = (level) =>
     createElement("div", { class: `level color-${getLevel({ detected_level: level })}` }, level);
+  const createDropButton = (row) => {
+    const button = createButton("Drop rule", () =>
+      showDropRule(button.closest("td").previousElementSibling, appendLineFilter(query, "|~", row.regexp)),
+    );
+    return button;
+  };
   const createCells = (row) => [
     createMeter(row.count / totalCount, formatCompactNumber(row.count), "debug"),
     createChange(row),
@@ -131,6 +147,8 @@ export async function fetchPatternTable(search) {
       createButton("Show", () => search.navigate({ query: selectRow(query, row, rows), breakdown: undefined })),
       // An unsampled line must not be hidden because it begins like the pattern, so this filter is always strict.
       createButton("Exclude", () => search.navigate({ query: appendLineFilter(query, "!~", row.regexp) })),
+      // The query of a rule cannot remove color codes.
+      query === search.query ? createDropButton(row) : "",
     ),
   ];
   const sampleNote = "Patterns come from a sample of the lines, so counts are estimates, and rare ones may be missing.";

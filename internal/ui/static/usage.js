@@ -25,6 +25,16 @@ function createContent({ limits, days }) {
       ...[day.stored_bytes, day.scanned_bytes, day.refused_bytes].map(createSize),
       describeDay(day),
     ]);
+  const ruleRows = days
+    .toReversed()
+    .flatMap(({ day, ingestion_rules: effects = {} }) =>
+      Object.entries(effects).map(([name, { lines, bytes }]) => [
+        day,
+        name,
+        formatCount(lines, "line"),
+        createSize(bytes),
+      ]),
+    );
   const limitRows = Object.entries(limits).map(([name, value]) => [
     name,
     createElement("code", {}, typeof value === "string" ? value : JSON.stringify(value)),
@@ -38,6 +48,7 @@ function createContent({ limits, days }) {
     }),
     createTable(["Day (UTC)", "Ingested", "Stored", "Scanned", "Refused", "State"], dayRows),
     createElement("p", { class: "status" }, "Lines count once they are published, by default within 30 minutes."),
+    ruleRows.length > 0 ? createTable(["Day (UTC)", "Ingestion rule", "Dropped or redacted", "Size"], ruleRows) : "",
     createTable(["Limit", "Value"], limitRows),
   ];
 }

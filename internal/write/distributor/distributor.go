@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/clock"
+	"ringlog/internal/ingestrules"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
@@ -26,6 +27,7 @@ import (
 	"ringlog/internal/transport"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/admission"
+	"ringlog/internal/write/dailylimit"
 )
 
 const (
@@ -52,6 +54,12 @@ type Settings interface {
 type Config struct {
 	// CountRefusedBytes, unless it is nil, gets the bytes that are refused for their rate or their content.
 	CountRefusedBytes func(tenant string, byteCount int64)
+	// CountRuleEffects, unless it is nil, gets the effects of the ingestion rules on each stored push.
+	CountRuleEffects func(tenant string, effects map[string]ingestrules.Effect)
+	// GetRedactionSecret, unless it is nil, is that of tenant.Registry.
+	GetRedactionSecret func() string
+	// DailyStore may be nil.
+	DailyStore dailylimit.Store
 
 	NodeID    model.NodeID
 	Rings     ring.Provider
@@ -94,6 +102,7 @@ type Distributor struct {
 	// retries schedules the pushes that get errOverloaded.
 	retries       admission.RetrySchedule
 	runningPushes runningPushes
+	dailyCounter  *dailylimit.Counter
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState
@@ -122,6 +131,9 @@ func New(config Config) *Distributor {
 	}
 	d.partitions = peer.NewTable(d.getReachability)
 	d.metrics = newMetrics(d)
+	d.dailyCounter = dailylimit.New(dailylimit.Config{
+		Server: config.Server, Client: config.Client, Now: config.Clock.Now, FindCoordinator: d.findCoordinator, Store: config.DailyStore,
+	})
 	config.Server.HandleBorrowing(transport.MethodForwardPush, d.serveForward)
 	config.Server.HandleBorrowing(transport.MethodRelayPush, d.serveRelay)
 	transport.HandleTyped(config.Server, transport.MethodRenewRateLease, d.serveRenewal)
@@ -290,6 +302,8 @@ type pushJob struct {
 	refusedBytes int64
 	// hasEntries is set once this node or a distributor has admitted valid entries.
 	hasEntries bool
+	// ruleEffects is the result of the last decoding on this node.
+	ruleEffects map[string]ingestrules.Effect
 }
 
 // isPermanent reports whether code means that the push is invalid on every node and at any time.

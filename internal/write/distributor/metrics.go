@@ -35,6 +35,7 @@ type refusalCause string
 // A full queue refuses a push before its body is read, and a timeout afterwards.
 const (
 	causeRate            refusalCause = "rate"
+	causeDailyLimit      refusalCause = "daily_limit"
 	causeBacklog         refusalCause = "backlog"
 	causeBurstQueue      refusalCause = "burst_queue"
 	causeBurstTimeout    refusalCause = "burst_timeout"

@@ -22,6 +22,9 @@ import (
 func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection, err error) {
 	defer recovery.RecoverTo(&err)
 	defer d.runningPushes.add()()
+	if err := d.checkDailyLimit(ctx, j); err != nil {
+		return push.Rejection{}, err
+	}
 	sizeLimit, err := push.EstimateSize(&j.request)
 	var encoded encodedPush
 	if err == nil {
@@ -47,6 +50,7 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 		return push.Rejection{}, err
 	}
 	d.countBytes(j, outcomeAccepted, j.admittedBytes)
+	d.countLimitedPush(ctx, j)
 	d.metrics.acceptedEntries.Add(float64(encoded.entryCount))
 	d.countBytes(j, outcomeInvalid, encoded.rejection.RawBytes)
 	d.metrics.rejectedEntries.Add(float64(encoded.rejection.EntryCount))
@@ -70,7 +74,7 @@ func (e *encodedPush) release() {
 
 // encode is the part of a push that needs CPU. It waits for the tenant's turn, and holds no decoded data afterwards.
 func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (encodedPush, error) {
-	reservation, endTurn, err := d.reserveDecodeMemory(ctx, j.state.id, sizeLimit)
+	reservation, endTurn, err := d.reserveDecodeMemory(ctx, j.state.id, j.estimateDecodeMemory(sizeLimit))
 	if err != nil {
 		return encodedPush{}, newUnavailableError(fmt.Errorf("wait for memory to decode the push: %w", err))
 	}
@@ -99,12 +103,12 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	decodeCheckpoint := func() error { return cmp.Or(checkpoint(), d.checkDecodeTime(j.state.id, slot)) }
 	decoder := push.AcquireDecoder()
 	defer decoder.Release()
-	batch, err := decoder.DecodeAttempt(&j.request, push.Limits{
+	batch, err := d.decodePush(j, decoder, push.Limits{
 		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes, NodeLineBytes: int(d.config.Memory.GetMaxLineBytes()),
 		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
 		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: decodeCheckpoint,
 		IsDeleted: logql.NewDeletionMatcher(deletions, decodeCheckpoint),
-	}, sizeLimit, j.firstArrival)
+	}, sizeLimit, slot)
 	if err != nil || batch.EntryCount == 0 {
 		return encodedPush{rejection: batch.Rejection}, err
 	}
@@ -174,12 +178,11 @@ func (d *Distributor) exemptFromExpiries(tenant string, batch *push.Batch, check
 	return err
 }
 
-// reserveDecodeMemory waits for the memory to decode a push of at most sizeLimit bytes. The holder of a body may wait
+// reserveDecodeMemory waits for size bytes to decode a push. The holder of a body may wait
 // only for the guaranteed size, so larger pushes are decoded one at a time, until the caller calls endTurn.
 func (d *Distributor) reserveDecodeMemory(
-	ctx context.Context, tenant string, sizeLimit int,
+	ctx context.Context, tenant string, size int64,
 ) (reservation *memory.Reservation, endTurn func(), err error) {
-	size := push.EstimateMemory(sizeLimit)
 	// Half of the guaranteed size stays for the small pushes of other tenants.
 	sharedSize := d.config.Memory.GetGuaranteedBytes(memory.Push) / 2
 	var turn *memory.Overflow

@@ -23,12 +23,14 @@ func TestSlowDecodeYieldsItsMemoryOnlyToAnotherTenant(t *testing.T) {
 		manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
 		synctest.Test(t, func(t *testing.T) {
 			d := &Distributor{config: Config{Memory: manager}}
-			reservation, endTurn, err := d.reserveDecodeMemory(t.Context(), "slow", push.MaxBodyBytes)
+			reservation, endTurn, err := d.reserveDecodeMemory(t.Context(), "slow", push.EstimateMemory(push.MaxBodyBytes))
 			require.NoError(t, err)
 			defer memorytest.ExhaustClass(manager, memory.Push, "slow").Release()
 			defer reservation.Release()
 			defer endTurn()
-			go func() { _, _, _ = d.reserveDecodeMemory(t.Context(), test.waitingTenant, test.waitingBytes) }()
+			go func() {
+				_, _, _ = d.reserveDecodeMemory(t.Context(), test.waitingTenant, push.EstimateMemory(test.waitingBytes))
+			}()
 			slot, err := sched.New(1).Acquire(t.Context(), sched.Request{Tenant: "slow"})
 			require.NoError(t, err)
 			defer slot.Release()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringlog/internal/ingestrules"
+	"ringlog/internal/push"
 	"ringlog/internal/write/admission"
 )
 
@@ -31,6 +33,9 @@ type tenantState struct {
 	// retries schedules the pushes that get 429 from this node.
 	retries admission.RetrySchedule
 	pacer   pushPacer
+	// rules and otlpConfig belong to the limits of the tenant's last push.
+	rules      compiledLimit[ingestrules.Set]
+	otlpConfig compiledLimit[push.OTLPConfig]
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex

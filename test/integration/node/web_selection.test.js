@@ -46,6 +46,17 @@ test("Exclude and Show affect only the lines of their row", async (context) => {
   await waitForTexts(page, rowSelector, ["4bf92f35"]);
 });
 
+test("the drop rule of a pattern is valid, and drops only the lines of its row", async (context) => {
+  const tenant = "drop-rule";
+  await pushLines(tenant, [...createLines(20, (index) => `can't read "a\\b" ${index}`), "other"]);
+  const page = await openPage(context, { tenant, query, patterns: 1 });
+  await page.getByRole("row", { name: "read" }).getByRole("button", { name: "Drop rule" }).click();
+  const rules = `[${await page.getByLabel("Ingestion rule").inputValue()}]`;
+  const url = new URL(`loki/api/v1/ingestion_rules/preview?${new URLSearchParams({ rules })}`, page.url());
+  const { data } = await (await fetch(url, { headers: { "X-Scope-OrgID": tenant } })).json();
+  assert.deepEqual([data[0].selected.lines, data[0].affected_lines], [20, 20]);
+});
+
 test("a pattern shares its row with the patterns whose lines it matches", async (context) => {
   const tenant = "overlapping-patterns";
   const payments = createLines(20, (index) => `payment status=${200 + index}`);
