@@ -52,7 +52,7 @@ type slotRequestKey struct{}
 
 // withReadRequest starts the query timeout, and makes the request's steps take the CPU slots of tenantID.
 func withReadRequest(ctx context.Context, tenantID string) context.Context {
-	slotRequest := sched.Request{Class: sched.Search, Tenant: tenantID, Priority: requestPriority}
+	slotRequest := sched.Request{Class: sched.Narrow, Tenant: tenantID, Priority: requestPriority}
 	return context.WithValue(plan.WithQueryStart(ctx, time.Now()), slotRequestKey{}, slotRequest)
 }
 

@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/require"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
@@ -116,13 +117,12 @@ func TestNoFailureOfPartitionTasksListsAllRecords(t *testing.T) {
 			c.afterList = func() { c.flushPartition(0, 300); c.publishPartition(0) }
 		},
 		"a replica has a newer ring": func(c *testCluster) {
-			newer := c.ring.Clone()
-			newer.Version++
+			newer := ringtest.Modify(t, c.ring, func(*ring.State) {})
 			c.beforePartitionListing.Store(new(func(_ context.Context, request quorum.PartitionRequest, _ model.NodeID) error {
 				if request.RingVersion == newer.Version {
 					return nil
 				}
-				c.queriers[0].config.Rings.(*ring.StaticProvider).Set(mustSucceed(ring.New(newer)))
+				c.queriers[0].config.Rings.(*ring.StaticProvider).Set(newer)
 				return status.Errorf(status.Conflict, "injected")
 			}))
 		},

@@ -13,7 +13,7 @@ import (
 
 func TestListingWaitsForACPUSlot(t *testing.T) {
 	server := Server{Scheduler: sched.New(1)}
-	slot, err := server.Scheduler.Acquire(t.Context(), sched.Request{Class: sched.Search, Tenant: "busy"})
+	slot, err := server.Scheduler.Acquire(t.Context(), sched.Request{Class: sched.Narrow, Tenant: "busy"})
 	require.NoError(t, err)
 	defer slot.Release()
 	request, err := transport.Marshal(listRequest{Tenant: "busy"})
@@ -24,7 +24,7 @@ func TestListingWaitsForACPUSlot(t *testing.T) {
 		_, err := server.HandleList(ctx, request)
 		result <- err
 	}()
-	waittest.WaitUntil(t, 20*time.Second, "the listing waits", func() bool { return server.Scheduler.CountWaiters(sched.Search) == 1 })
+	waittest.WaitUntil(t, 20*time.Second, "the listing waits", func() bool { return server.Scheduler.CountWaiters(sched.Narrow) == 1 })
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
 }

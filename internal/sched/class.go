@@ -17,6 +17,9 @@ const (
 	Flush
 	// Round is the frequent publishing of a large tenant. Each delayed round makes all searches of the tenant more costly.
 	Round
+	// Narrow is the work of searches for a few new lines, and the short steps of all queries, such as a listing. In class Search,
+	// it would wait behind seconds of its tenant's tasks on a full node. A slot that has computed for maxNarrowTime continues as Search.
+	Narrow
 	// Search is query work that a user waits for. A slot that has computed for maxSearchTime continues as Scan. Its weight is
 	// far below that of Round: a line costs a search a hundred times as much until it is encoded, so searches that delay the
 	// encoding sustain their own overload.
@@ -47,6 +50,7 @@ var classTable = [classCount]struct {
 	HeavyPush:  {"heavy_push", 100, 350 * time.Millisecond},
 	Flush:      {"flush", 65, 0},
 	Round:      {"round", 65, 0},
+	Narrow:     {"narrow", 15, 45 * time.Millisecond},
 	Search:     {"search", 20, 60 * time.Millisecond},
 	Backlog:    {"backlog", 10, 0},
 	Publish:    {"publish", 14, 0},

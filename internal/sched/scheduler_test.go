@@ -67,6 +67,22 @@ func TestSearchPrecedesRoundsForAsLongOnManyCores(t *testing.T) {
 	})
 }
 
+func TestNarrowSearchDoesNotWaitForItsTenantsSearchesOnAFullNode(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		const duration = 4 * time.Second
+		var tasks sync.WaitGroup
+		tasks.Go(func() {
+			requests := slices.Repeat([]Request{{Class: Search, Priority: math.MinInt32}}, 100)
+			measureShares(t.Context(), scheduler, duration, append(requests, Request{Class: Round}, Request{Class: HeavyPush})...)
+		})
+		time.Sleep(duration / 2)
+		if share := measureShares(t.Context(), scheduler, 2*maxNarrowTime, Request{Class: Narrow})[0]; share < 0.45 {
+			t.Errorf("the narrow search had %.2f of the first %s; expected half", share, 2*maxNarrowTime)
+		}
+		tasks.Wait()
+	})
+}
+
 func TestLongScansOfABacklogLeaveMostSlotsIdle(t *testing.T) {
 	const slotCount = 8
 	runWithScheduler(t, slotCount, func(t *testing.T, scheduler *Scheduler) {

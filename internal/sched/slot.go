@@ -15,6 +15,8 @@ const (
 	maxPollInterval = 10 * time.Millisecond
 	// networkWeight is the weight, beside those of classTable, of the goroutines that hold no slot. They get at least half of the time.
 	networkWeight = 16
+	// maxNarrowTime is the time after which a slot of class Narrow continues as Search.
+	maxNarrowTime = 10 * time.Millisecond
 	// maxSearchTime is the time after which a slot of class Search continues as Scan.
 	maxSearchTime = 500 * time.Millisecond
 	// maxBacklogSearchTime replaces it for Request.ScansBacklog. It suffices for some seconds of a partition's records.
@@ -201,17 +203,25 @@ func (s *Slot) releaseIfHeld() {
 	}
 }
 
+// getNextClass returns the class of the next time slice.
+func (s *Slot) getNextClass() Class {
+	switch class := s.request.Class; {
+	case class == Push && s.computeTime > maxPushTime:
+		return HeavyPush
+	case class == Narrow && s.computeTime > maxNarrowTime:
+		return Search
+	case class == Search && s.request.ScansBacklog && s.computeTime > maxBacklogSearchTime:
+		return Backlog
+	case class == Search && s.computeTime > maxSearchTime:
+		return Scan
+	}
+	return s.request.Class
+}
+
 // waitForTurn starts a time slice, after the waiters that precede s. A holder competes for the slot that it releases. It
 // unlocks the mutex while it waits.
 func (s *Slot) waitForTurn(ctx context.Context) error {
-	scheduler, class := s.scheduler, s.request.Class
-	if class == Search && s.request.ScansBacklog && s.computeTime > maxBacklogSearchTime {
-		class = Backlog
-	} else if class == Search && s.computeTime > maxSearchTime {
-		class = Scan
-	} else if class == Push && s.computeTime > maxPushTime {
-		class = HeavyPush
-	}
+	scheduler, class := s.scheduler, s.getNextClass()
 	s.setUrgent(class <= Search)
 	state := &scheduler.classes[class]
 	if state.queue.CountWaiters() == 0 {

@@ -26,8 +26,8 @@ func (s *Scheduler) ReadUsage() (busyTime, searchTime, queueDelay time.Duration)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.advanceClock()
-	searchTime = s.classes[Search].slotTime / time.Duration(s.slotCount)
-	for _, class := range [...]Class{Push, HeavyPush, Search} {
+	searchTime = (s.classes[Narrow].slotTime + s.classes[Search].slotTime) / time.Duration(s.slotCount)
+	for _, class := range [...]Class{Push, HeavyPush, Narrow, Search} {
 		queueDelay = max(queueDelay, s.classes[class].queue.GetDelay(s.now))
 	}
 	return s.urgentTime, searchTime, queueDelay

@@ -30,7 +30,7 @@ func TestQueriesOverABacklogRunConcurrently(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			coordinator := NewCoordinator(Config{Memory: manager, Lister: backlogLister{recordCount}})
+			coordinator := NewCoordinator(Config{Memory: manager, Lister: backlogLister{recordCount}, Rings: ring.NewStaticProvider(nil)})
 			for index := 0; index < 2 && err == nil; index++ {
 				query := &Query{coordinator: coordinator, tenant: "acme"}
 				defer query.releaseListing()
@@ -60,9 +60,12 @@ func (l *countingLister) List(ctx context.Context, tenant string, timeRange mode
 
 func TestLargeShardListsABurstOnceAndReservesItsMemory(t *testing.T) {
 	lister := &countingLister{}
+	largeShard := ringtest.Modify(t, ringtest.NewRing(t, ringtest.NewNodes(9)), func(state *ring.State) {
+		state.Placements[0].DefaultShardSize = largeShardPartitionCount
+	})
 	query := &Query{tenant: "acme", coordinator: NewCoordinator(Config{
-		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes), Lister: lister, UsesPartitionTasks: func() bool { return true },
-		Rings: ring.NewStaticProvider(ringtest.NewRing(t, ringtest.NewNodes(3))),
+		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes), Lister: lister,
+		Rings: ring.NewStaticProvider(largeShard),
 	})}
 	defer query.releaseListing()
 	lister.recordCount = 2 * int(query.GetUnaccountedSourceCount())

@@ -33,7 +33,9 @@ const (
 	// replanHeadroomDivisor sizes the room for a replan, which finds a few more objects and should not wait again.
 	replanHeadroomDivisor = 16
 	// largeShardListingFactor is the multiple of the unaccounted records that a large shard lists before a reservation.
-	largeShardListingFactor = 4
+	// A large shard has at least largeShardPartitionCount partitions.
+	largeShardListingFactor  = 4
+	largeShardPartitionCount = 8
 	// recordOverflowDelay is how long a list of records waits for memory.Listing alone.
 	recordOverflowDelay = 10 * time.Millisecond
 )
@@ -60,7 +62,7 @@ type listMemory struct {
 func (q *Query) listAllPartitions(ctx context.Context, timeRange model.TimeRange, maxRecords int, cursor quorum.Cursor,
 ) (quorum.Listing, error) {
 	limit := maxRecords
-	if cursor == nil && q.UsesPartitionTasks() {
+	if cursor == nil && q.countPartitions() >= largeShardPartitionCount {
 		limit = max(limit, largeShardListingFactor*int(q.GetUnaccountedSourceCount()))
 	}
 	listing, err := q.coordinator.config.Lister.List(ctx, q.tenant, timeRange, limit, cursor)
@@ -68,6 +70,13 @@ func (q *Query) listAllPartitions(ctx context.Context, timeRange model.TimeRange
 		err = q.reserveRecords(ctx, len(listing.Records))
 	}
 	return listing, err
+}
+
+func (q *Query) countPartitions() int {
+	if current := q.coordinator.config.Rings.Current(); current != nil {
+		return len(current.GetReadSet(q.tenant))
+	}
+	return 0
 }
 
 // reserveRecords waits for the memory of count records.

@@ -260,7 +260,10 @@ func (q *Query) getHeader(weight int64) wire.Header {
 	} else if q.priority == control.PriorityUrgent {
 		deadline = deadline.Add(-urgentLead)
 	}
-	return wire.Header{Tenant: q.tenant, Priority: deadline.UnixNano(), QueryBytes: q.compiledBytes, IsHeavy: q.isHeavy() && age > maxSearchAge}
+	return wire.Header{
+		Tenant: q.tenant, Priority: deadline.UnixNano(), QueryBytes: q.compiledBytes,
+		IsHeavy: q.isHeavy() && age > maxSearchAge, IsNarrow: q.priority == control.PriorityUrgent,
+	}
 }
 
 func (q *Query) addStatistics(added wire.Statistics) {

@@ -15,6 +15,8 @@ func (h Header) GetSlotRequest() sched.Request {
 	request := sched.Request{Class: sched.Search, Tenant: h.Tenant, Priority: h.Priority}
 	if h.IsHeavy {
 		request.Class = sched.Scan
+	} else if h.IsNarrow {
+		request.Class = sched.Narrow
 	}
 	return request
 }

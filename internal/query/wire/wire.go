@@ -31,6 +31,8 @@ type Header struct {
 	Priority int64 `cbor:"2,keyasint"`
 	// IsHeavy selects the class sched.Scan instead of sched.Search.
 	IsHeavy bool `cbor:"3,keyasint,omitempty"`
+	// IsNarrow selects the class sched.Narrow. It is not gated: a worker that ignores it is only slower.
+	IsNarrow bool `cbor:"11,keyasint,omitempty" since:"3"`
 	// QueryBytes is the memory of the compiled query.
 	QueryBytes int64 `cbor:"4,keyasint"`
 	// Deletions selects the entries that the task omits. The sections with the indexes PurgedSections have none of those.
