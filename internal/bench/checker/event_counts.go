@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"ringlog/internal/bench/workload"
@@ -41,6 +43,16 @@ func (s *Search) canUseEventCounts() bool {
 
 // sumEventCounts counts all sent lines as acknowledged, and then subtracts the few pushes that were not by mark.
 func (h *History) sumEventCounts(expected *expectedCounts, mark Mark) {
+	// This loop must not hold the lock: a history that it delays has older marks, which lengthen the next such loop.
+	for _, unacknowledged := range h.addSentCounts(expected, mark) {
+		for line := range h.selectLines(expected.search, unacknowledged.Push) {
+			expected.addBounds(h.getGroup(expected.search, line), line.Timestamp, countBounds{acknowledged: -1})
+		}
+	}
+}
+
+// addSentCounts returns the counted pushes that were not acknowledged by mark.
+func (h *History) addSentCounts(expected *expectedCounts, mark Mark) []*record {
 	search := expected.search
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
@@ -58,15 +70,5 @@ func (h *History) sumEventCounts(expected *expectedCounts, mark Mark) {
 			}
 		}
 	}
-	subtract := func(unacknowledged *record) {
-		for line := range h.selectLines(search, unacknowledged.Push) {
-			expected.addBounds(h.getGroup(search, line), line.Timestamp, countBounds{acknowledged: -1})
-		}
-	}
-	for pending := range h.pending {
-		subtract(pending)
-	}
-	for _, recent := range h.acknowledged[mark:] {
-		subtract(recent)
-	}
+	return slices.AppendSeq(slices.Clone(h.acknowledged[mark:]), maps.Keys(h.pending))
 }
