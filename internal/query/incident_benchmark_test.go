@@ -33,18 +33,23 @@ type incident struct {
 	load *workload.Workload
 	// lines holds a sample of the lines of the searched service.
 	lines []workload.Line
+	// services holds the service of one line of each push.
+	services []string
 }
 
-func (c *incident) generateRuns(objectIndex int) (runs []model.Run) {
+func (c *incident) generateRuns(objectIndex, hotStreamCount int) (runs []model.Run) {
 	for index := objectIndex * incidentObjectPushes; index < (objectIndex+1)*incidentObjectPushes; index++ {
 		push := workload.Push{
 			Index: index, Timestamp: testStart + int64(index+1)*int64(incidentDuration)/(incidentObjectCount*incidentObjectPushes),
-			HotStreamCount: 300 * min(index%10, 1), OrderCount: 20_000,
+			HotStreamCount: hotStreamCount * min(index%10, 1), OrderCount: 20_000,
 		}
 		for position, entry := range c.load.GetEntries(push) {
 			runs = append(runs, model.Run{Key: model.AppendStreamKey(nil, entry.Labels), Entries: []model.Entry{
 				{Timestamp: entry.Timestamp, Line: []byte(entry.Text), Origin: uint64(index), Level: model.LevelDebug + model.Level(position%4)},
 			}})
+			if position == 0 {
+				c.services = append(c.services, entry.Labels.Get(model.ServiceNameLabel))
+			}
 			if entry.Service == 0 && position < 4 {
 				c.lines = append(c.lines, entry.Line)
 			}
@@ -65,7 +70,7 @@ func newIncident(b *testing.B, objectCount int, layout runLayout) *incident {
 	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(b.Context(), testTenant))
 	var change catalog.Change
 	for index := range objectCount {
-		change.Add = append(change.Add, c.uploadRun(transaction, c.generateRuns(index), layout)...)
+		change.Add = append(change.Add, c.uploadRun(transaction, c.generateRuns(index, 300), layout)...)
 	}
 	mustSucceed(transaction.Commit(b.Context(), change))
 	c.publishedThrough = testStart + int64(incidentDuration)
@@ -130,7 +135,7 @@ func BenchmarkIncidentSearches(b *testing.B) {
 
 // BenchmarkSearchPrefix encodes one object of the incident with and without its sketches.
 func BenchmarkSearchPrefix(b *testing.B) {
-	runs := newIncident(b, 1, incidentLayout).generateRuns(1)
+	runs := newIncident(b, 1, incidentLayout).generateRuns(1, 300)
 	none, fragments := block.FinalOptions, block.FinalOptions
 	none.HasSearchPrefix, fragments.MinPhraseFilterBytes = false, block.MaxBlockBytes
 	for index, options := range []block.WriterOptions{none, fragments, block.FinalOptions} {

@@ -49,7 +49,7 @@ func BenchmarkCountOfResends(b *testing.B) {
 	pushes, expected := make([][]model.Run, resendObjectCount*incidentObjectPushes+resendPushCount), 0
 	service := ""
 	for index := range len(pushes) / incidentObjectPushes {
-		runs := c.generateRuns(index)
+		runs := c.generateRuns(index, 300)
 		if service = c.load.GetLabels(c.lines[0]).Get(model.ServiceNameLabel); index < resendObjectCount {
 			change.Add = append(change.Add, c.uploadRun(transaction, runs, layout)...)
 		}

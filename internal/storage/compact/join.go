@@ -16,7 +16,7 @@ const (
 	// joinPeriod is the time within which the objects of one join end.
 	joinPeriod = int64(30 * time.Minute)
 	// maxJoinsPerCommit bounds the work that a failure discards.
-	maxJoinsPerCommit = 256
+	maxJoinsPerCommit = 128
 )
 
 func getJoinPeriod(timestamp int64) int64 { return timestamp / joinPeriod }
@@ -68,7 +68,11 @@ func (p *tenantCompaction) copyRuns(ctx context.Context, transaction *catalog.Tr
 	if len(due) == 0 {
 		return false, nil
 	}
-	return true, p.copyObjects(ctx, transaction, PlanJoins(due, p.config.Budget.JoinBytes), merge.OperationJoin)
+	maxBytes := p.config.Budget.JoinBytes
+	if !p.store.IsFeatureActive(catalog.SpareFeature) {
+		maxBytes = p.config.Budget.JoinedObjectBytes // A worker of an earlier release writes one object for its input.
+	}
+	return true, p.copyObjects(ctx, transaction, PlanJoins(due, maxBytes), merge.OperationJoin)
 }
 
 // needsSplit reports whether run is a joined object that a merge must check, or from which a forced pass must drop

@@ -76,8 +76,8 @@ type Budget struct {
 	KeyBytes int64
 	// DenseBlockBytes bounds the blocks of the final encoding, whose encoder needs several times their size.
 	DenseBlockBytes int
-	// JoinBytes bounds a joined object.
-	JoinBytes int64
+	// JoinBytes bounds the input of a join, and JoinedObjectBytes about each object of its output.
+	JoinBytes, JoinedObjectBytes int64
 	// SliceBytes bounds the input of a routine publication's merge.
 	SliceBytes int64
 	// PackBytes bounds a pack. A tenant with PackedTenantBytes of lines in one packing is committed instead.
@@ -105,7 +105,8 @@ func NewBudget(totalBytes int64) *Budget {
 		IndexBytes:        min(mergeBytes/4, block.DefaultIndexBytes),
 		KeyBytes:          mergeBytes * 3 / 4,
 		DenseBlockBytes:   1 << (bits.Len64(uint64(mergeBytes/mergeBytesPerBlockByte)|1) - 1),
-		JoinBytes:         min(mergeBytes/2, 2*maxObjectBytes),
+		JoinBytes:         min(mergeBytes/2, 8*maxObjectBytes),
+		JoinedObjectBytes: min(mergeBytes/2, 2*maxObjectBytes),
 		SliceBytes:        maxSliceBytes,
 		PackBytes:         min(mergeBytes/packMemoryDivisor, 2*maxObjectBytes),
 		PackedTenantBytes: 2 << 20,

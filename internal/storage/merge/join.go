@@ -10,9 +10,9 @@ import (
 	"ringlog/internal/catalog"
 )
 
-// Rounds leave a small object every few seconds, and a search of a day would make requests for each. A join copies the
-// blocks of several into one object, grouped by service, without decoding their lines. The blocks of a joined object
-// overlap, so it cannot be merged. A split, which is the reverse, is needed only by a rebuild or a forced compaction.
+// Slices are small and span all services, so a search of a day would make requests for each. A join copies the blocks of many
+// into a few objects, sorted by service, without encoding their lines again. The blocks of a joined object overlap, so it cannot
+// be merged. A split, which is the reverse, is needed only by a rebuild or a forced compaction.
 
 // Operation says how a Job rewrites its inputs.
 type Operation uint8
@@ -20,15 +20,17 @@ type Operation uint8
 const (
 	// OperationMerge writes sorted runs.
 	OperationMerge Operation = iota
-	// OperationJoin writes one joined object for each input, or several if their indexes are full. The sections must be checked,
+	// OperationJoin writes joined objects for each input, each with a range of its services. The sections must be checked,
 	// and need not be sorted.
 	OperationJoin
 	// OperationSplit writes one unchecked object for each block.
 	OperationSplit
 )
 
-// copyMemoryFactor covers the sections of an input, the writer's pending frames, and its object.
-const copyMemoryFactor = 3
+// estimateCopyMemory covers the sections of inputs, the writer's pending frames, and its object.
+func (b *Budget) estimateCopyMemory(inputs []Input) int64 {
+	return SumInputBytes(inputs) + 2*min(SumInputBytes(inputs), b.JoinedObjectBytes)
+}
 
 // copyInputs runs a join or a split as one part for each input.
 func (m *Merger) copyInputs(ctx context.Context, job Job) (Output, error) {
@@ -70,13 +72,15 @@ func (m *localMerge) copyBlocks(ctx context.Context) error {
 	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return readers[key] })
 	isJoin := m.Operation == OperationJoin
 	isOnTime := !slices.ContainsFunc(sections, func(stored Section) bool { return !stored.IsPublishedOnTime })
+	inputBytes := SumInputBytes(m.Inputs)
+	objectBytes := inputBytes / (1 + (inputBytes-1)/m.budget.JoinedObjectBytes)
 	for len(refs) > 0 {
 		writer := block.NewObjectWriter(nil, m.budget.GetWriterOptions(true))
 		for isFull := false; len(refs) > 0 && !isFull; refs = refs[1:] {
 			if err := cmp.Or(writer.AppendBlock(refs[0], fetch), m.memory.reserveLabels(writer.GetLabelBytes()), m.slot.Checkpoint(ctx)); err != nil {
 				return err
 			}
-			isFull = !isJoin || writer.IsIndexFull()
+			isFull = !isJoin || writer.IsIndexFull() || writer.Size() >= objectBytes
 		}
 		if _, err := m.uploadObject(ctx, writer, catalog.Object{IsChecked: isJoin, IsJoined: isJoin, IsPublishedOnTime: isOnTime}); err != nil {
 			return err

@@ -33,7 +33,7 @@ func (m *Merger) writeMerge(ctx context.Context, job Job, newObject func() catal
 	defer recovery.RecoverTo(&err) // A failed merge is repeated on other nodes, so a panic would end each in turn.
 	allocation := m.budget.allocateMerge(job.Inputs, m.budget.GetWriterOptions(job.IsDense), job.concurrency)
 	if job.Operation != OperationMerge {
-		allocation.totalBytes = copyMemoryFactor * SumInputBytes(job.Inputs)
+		allocation.totalBytes = m.budget.estimateCopyMemory(job.Inputs)
 	}
 	request := memory.Request{Class: memory.Publish, Tenant: job.Inputs[0][0].Summary.Tenant, Bytes: allocation.totalBytes}
 	switch job.Class {
