@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/catalog"
@@ -57,6 +58,7 @@ func BenchmarkJoinedSlices(b *testing.B) {
 				manifest := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).ReadManifest(b.Context(), testTenant))
 				return mustSucceed(manifest.ListObjects(b.Context(), model.AllTime))
 			}
+			startTime := time.Now()
 			if layout.joinBytes > 0 {
 				for _, group := range compact.PlanJoins(listObjects(), layout.joinBytes) {
 					c.rewriteObjects(merge.Job{Operation: merge.OperationJoin, Class: sched.Compaction}, func(*catalog.Manifest) []catalog.Object { return group })
@@ -66,12 +68,13 @@ func BenchmarkJoinedSlices(b *testing.B) {
 			for _, object := range listObjects() {
 				storedBytes += object.Size
 			}
-			b.Logf("%d objects with %d bytes", len(listObjects()), storedBytes)
+			b.Logf("%d objects with %d bytes after %s", len(listObjects()), storedBytes, time.Since(startTime))
 			random := rand.New(rand.NewPCG(1, 1))
 			for _, search := range []struct{ name, text string }{
 				{"service/word", `{service_name=%q} |= "OutOfMemoryKilled"`},
 				{"service/trace", `{service_name=%q} |= "0123456789abcdef0123456789abcdef"`},
 				{"service/count", `sum by (detected_level) (count_over_time({service_name=%q}[1h]))`},
+				{"all/newest", `{service_name=~".+%.0s"}`},
 				{"all/word", `{service_name=~".+%.0s"} |= "OutOfMemoryKilled"`},
 				{"all/trace", `{service_name=~".+%.0s"} |= "0123456789abcdef0123456789abcdef"`},
 			} {
@@ -81,7 +84,8 @@ func BenchmarkJoinedSlices(b *testing.B) {
 						c.clearCaches()
 						text := fmt.Sprintf(search.text, choose(random, c.services...))
 						if text[0] == '{' {
-							total.Add(mustSucceed(c.queriers[0].Logs.QueryLogs(b.Context(), newLogRequest(text, logs.Backward, 1000))).Statistics)
+							request := newLogRequest(text, logs.Backward, 1000)
+							total.Add(mustSucceed(c.queriers[0].Logs.QueryLogs(b.Context(), request)).Statistics)
 						} else {
 							total.Add(mustSucceed(c.queriers[0].Metrics.QueryMetric(b.Context(), newInstantRequest(text))).Statistics)
 						}
