@@ -97,7 +97,7 @@ func (s *Store) ListTenantsWithDeferrals(ctx context.Context) ([]string, error) 
 
 // recoverDeferrals returns what stands for a missing version marker. That may have named any stored section.
 func (s *Store) recoverDeferrals(ctx context.Context, tenant string) (marker markerPayload, _ error) {
-	if wasTenantNew(ctx, tenant) && !s.versions.HasSeen(ManifestKey(tenant)) {
+	if wasTenantNew(ctx, tenant) && !s.HasSeenManifest(tenant) {
 		return marker, nil
 	}
 	stored, err := s.ListDeferred(ctx, tenant)

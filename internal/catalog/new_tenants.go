@@ -15,8 +15,10 @@ const (
 	minSharedListingTenants = 8
 	// A shared listing ends after listedKeysPerTenant keys, a quarter of a response, for each tenant that may still be new. Its
 	// requests are sequential, so it also ends after maxSharedListingKeys. Each tenant then needs its own listings.
-	listedKeysPerTenant  = 250
-	maxSharedListingKeys = 200_000
+	listedKeysPerTenant = 250
+	// Each listing of a tenant is a request to every endpoint, which takes the CPU time of listedKeysPerEndpoint keys.
+	listedKeysPerEndpoint = 100
+	maxSharedListingKeys  = 200_000
 )
 
 var errListingTooLong = errors.New("the shared listing costs more than those of each tenant")
@@ -28,7 +30,7 @@ type newTenantsKey struct{}
 func (s *Store) WithNewTenants(ctx context.Context, tenants []string) context.Context {
 	isNew := map[string]bool{}
 	for _, tenant := range tenants {
-		if !s.versions.HasSeen(ManifestKey(tenant)) {
+		if !s.HasSeenManifest(tenant) {
 			isNew[encodeTenant(tenant)] = true
 		}
 	}
@@ -40,7 +42,7 @@ func (s *Store) WithNewTenants(ctx context.Context, tenants []string) context.Co
 		if err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
 			component, _, _ := strings.Cut(strings.TrimPrefix(info.Key, prefix), "/")
 			delete(isNew, component)
-			if keyCount++; keyCount > min(len(isNew)*listedKeysPerTenant, maxSharedListingKeys) {
+			if keyCount++; keyCount > min(len(isNew)*max(listedKeysPerTenant, s.endpointCount*listedKeysPerEndpoint), maxSharedListingKeys) {
 				return errListingTooLong
 			}
 			return nil
@@ -51,6 +53,9 @@ func (s *Store) WithNewTenants(ctx context.Context, tenants []string) context.Co
 	return context.WithValue(ctx, newTenantsKey{}, isNew)
 }
 
+// HasSeenManifest reports whether s knows without a request that tenant has a manifest.
+func (s *Store) HasSeenManifest(tenant string) bool { return s.versions.HasSeen(ManifestKey(tenant)) }
+
 // wasTenantNew reports whether the listings of WithNewTenants have found nothing of tenant.
 func wasTenantNew(ctx context.Context, tenant string) bool {
 	isNew, _ := ctx.Value(newTenantsKey{}).(map[string]bool)
@@ -59,7 +64,7 @@ func wasTenantNew(ctx context.Context, tenant string) bool {
 
 // readManifestUnlessNew is ReadManifest for a caller that creates a missing root. Its conditional PUT finds one that exists by now.
 func (s *Store) readManifestUnlessNew(ctx context.Context, tenant string) (*Manifest, error) {
-	if wasTenantNew(ctx, tenant) && !s.versions.HasSeen(ManifestKey(tenant)) {
+	if wasTenantNew(ctx, tenant) && !s.HasSeenManifest(tenant) {
 		if manifest, err := s.PeekManifest(ctx, tenant); err == nil && manifest.Version() == 0 {
 			return manifest, nil
 		}

@@ -65,6 +65,8 @@ const defaultCacheBytes = 16 << 20
 // Config configures a Store or a Catalog. Only Bucket is required.
 type Config struct {
 	Bucket bucket.Bucket
+	// EndpointCount is the number of endpoints among which Bucket divides its keys. It only affects the cost of listings.
+	EndpointCount int
 	// CacheBytes bounds the memory of cached roots and pages. The default is 16 MiB.
 	CacheBytes int64
 	// Environment defaults to NewSystemEnvironment().
@@ -88,17 +90,18 @@ type Config struct {
 
 // Store reads and changes manifests and ledgers. It is safe for concurrent use.
 type Store struct {
-	bucket       bucket.Bucket
-	environment  Environment
-	limits       PageLimits
-	lastSequence atomic.Uint64
-	freshness    freshnessTracker
-	raiseMark    func(context.Context) error
-	peers        Peers
-	versions     document.Tracker[markerPayload]
-	roots        *otter.Cache[string, *cachedRoot]
-	pages        *otter.Cache[string, *page]
-	replaced     replacedPages
+	bucket        bucket.Bucket
+	endpointCount int
+	environment   Environment
+	limits        PageLimits
+	lastSequence  atomic.Uint64
+	freshness     freshnessTracker
+	raiseMark     func(context.Context) error
+	peers         Peers
+	versions      document.Tracker[markerPayload]
+	roots         *otter.Cache[string, *cachedRoot]
+	pages         *otter.Cache[string, *page]
+	replaced      replacedPages
 	// lastUploads maps a tenant to the latest modification time of the unreferenced objects that its last collection spared.
 	lastUploads sync.Map
 
@@ -124,12 +127,13 @@ func NewStore(config Config) *Store {
 		config.PageLimits = defaultPageLimits
 	}
 	return &Store{
-		bucket:      config.Bucket,
-		environment: environment,
-		limits:      config.PageLimits,
-		raiseMark:   config.RaiseMark,
-		peers:       config.Peers,
-		freshness:   freshnessTracker{getSettingsVersion: config.GetSettingsVersion},
+		bucket:        config.Bucket,
+		endpointCount: config.EndpointCount,
+		environment:   environment,
+		limits:        config.PageLimits,
+		raiseMark:     config.RaiseMark,
+		peers:         config.Peers,
+		freshness:     freshnessTracker{getSettingsVersion: config.GetSettingsVersion},
 		roots: newCache(config.CacheBytes/4, func(cached *cachedRoot) int {
 			return cached.snapshot.Value.estimateMemory()
 		}),

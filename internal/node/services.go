@@ -265,7 +265,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.catalog = catalog.New(catalog.Config{
 		Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion,
 		RaiseMark: s.rings.AdvanceRingVersion, Peers: s.recent, ListRingPartitions: ring.NewPartitionLister(s.bucket),
-		IsFeatureActive: s.versions.IsActive,
+		IsFeatureActive: s.versions.IsActive, EndpointCount: s.bucket.CountEndpoints(),
 	})
 	s.usage = s.newUsageService(n.config.DataDirectory)
 	s.compactor = n.newCompactor(s)

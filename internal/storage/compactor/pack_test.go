@@ -141,7 +141,7 @@ func TestFailedPackingLeavesNoPack(t *testing.T) {
 func TestNewPackedTenantsShareListingsAndThenNeedNone(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		objects, counter := f.flushTenants(2, 30), f.countRequests(0)
-		f.packObjects(f.flusher, objects, nil)
+		f.packObjects(f.flusher, objects, map[string]bool{"tenant-3": true})
 		if actual := counter.counts[bucket.OperationList]; actual != 3 {
 			t.Errorf("expected 3 listings, actual %d", actual)
 		}
