@@ -101,17 +101,18 @@ func (s *Store) prefetchObjects(ctx context.Context, added []Object) {
 	}
 }
 
-// announceCommit is steps 2 and 3 for m, which includes change and was current after manifestEpoch and ownCopy began.
-func (m *Manifest) announceCommit(ctx context.Context, change Change, manifestEpoch uint64, ownCopy *cachedRoot) {
+// announceCommit is step 2 for m, which includes change and was current after manifestEpoch and ownCopy began. It returns the
+// receipts of step 3.
+func (m *Manifest) announceCommit(ctx context.Context, change Change, manifestEpoch uint64, ownCopy *cachedRoot) []model.CommitReceipt {
 	s := m.store
 	isRecent := func(object Object) bool { return s.IsRecent(object.Section.TimeRange.Max) }
 	if !s.IsRecent(m.snapshot.Value.Tree.summarize().TimeRange.Max) && !slices.ContainsFunc(change.Remove, isRecent) {
-		return
+		return nil
 	}
 	data, err := rootCodec.Encode(m.snapshot.Value, m.Version())
 	key := formatRootCopyKey(m.tenant, manifestEpoch)
 	if err != nil || s.peers.StoreCopy(ctx, Copy{m.tenant, key, data, change.Sources}) {
-		return
+		return nil
 	}
 	// The node that commits slices is the tenant's owner. Its searches and its next commit then fetch and decode nothing.
 	if change.IsValidated {
@@ -126,7 +127,15 @@ func (m *Manifest) announceCommit(ctx context.Context, change Change, manifestEp
 	for index, source := range change.Sources {
 		receipts[index] = model.CommitReceipt{Partition: source.Partition, IDs: source.IDs, Tenant: m.tenant, ManifestVersion: m.Version()}
 	}
-	s.peers.SendReceipts(ctx, receipts)
+	return receipts
+}
+
+// SendReceipts is step 3. Commit calls it unless the change has IsValidated, because it waits for the slowest replica of all
+// sources, and the next commit of slices need not.
+func (t *Transaction) SendReceipts(ctx context.Context) {
+	if len(t.receipts) > 0 {
+		t.store.peers.SendReceipts(ctx, t.receipts)
+	}
 }
 
 // AnnouncePacks tells the replicas that each section of packs, which is not empty, has all entries of its tenant that inputs have.

@@ -33,6 +33,7 @@ type Transaction struct {
 	// unchecked holds the objects that the last attempt of Commit added without their IsChecked.
 	unchecked []Object
 	committed *Manifest
+	receipts  []model.CommitReceipt
 }
 
 // Begin starts a transaction. It creates the manifest if there is none, so that garbage collection finds the tenant
@@ -139,6 +140,7 @@ type Change struct {
 	// HasOnlyNewSources refuses the change if the root lists any of Sources, and not only if it lists all.
 	HasOnlyNewSources bool
 	// IsValidated means that the flags of Add hold only for the transaction's root. On any other, Commit returns ErrRootChanged.
+	// The caller of a successful Commit then calls SendReceipts.
 	IsValidated bool
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
@@ -211,7 +213,9 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	}
 	t.committed = committed
 	t.store.evictReplacedPages(obsoleteKeys)
-	committed.announceCommit(ctx, change, manifestEpoch, ownCopy)
+	if t.receipts = committed.announceCommit(ctx, change, manifestEpoch, ownCopy); !change.IsValidated {
+		t.SendReceipts(ctx)
+	}
 	for index := range change.Remove {
 		obsoleteKeys = append(obsoleteKeys, change.Remove[index].Key())
 	}

@@ -53,12 +53,14 @@ type commitReply struct {
 	Layout              layout `cbor:"4,keyasint"`
 }
 
-// queuedSlice is a waiting call. Service.mutex guards reply and wake, and the running group has the other fields.
+// queuedSlice is a waiting call. Service.mutex guards isDecided, reply and wake, and the running group has the other fields.
 type queuedSlice struct {
 	*commitRequest
 	arrivalTime         time.Time
 	hasCommittedChecked bool
-	reply               *commitReply
+	// isDecided keeps the slice out of later groups. reply may follow later.
+	isDecided bool
+	reply     *commitReply
 	// wake ends the current sleep of the call.
 	wake func()
 }
@@ -98,11 +100,11 @@ func (s *Service) pollQueue(own *queuedSlice, wake func()) (reply *commitReply, 
 		own.wake, reply, delay = wake, own.reply, pollInterval
 		now := s.environment.MonotonicNow()
 		switch remaining := state.nextCommitTime.Sub(now); {
-		case reply != nil || state.isCommitting:
+		case own.isDecided || state.isCommitting:
 		case remaining > 0 && remaining <= commitInterval: // The clock of a simulation may step back.
 			delay = remaining
 		default:
-			group = slices.DeleteFunc(slices.Clone(state.queue), func(other *queuedSlice) bool { return other.reply != nil })
+			group = slices.DeleteFunc(slices.Clone(state.queue), func(other *queuedSlice) bool { return other.isDecided })
 			state.isCommitting, state.nextCommitTime = true, now.Add(commitInterval)
 		}
 	})
@@ -146,20 +148,40 @@ func (s *Service) endGroup(tenant string, group []*queuedSlice, err error) {
 }
 
 func (t *tenantState) findWaitingSlice() *queuedSlice {
-	if index := slices.IndexFunc(t.queue, func(other *queuedSlice) bool { return other.reply == nil }); index >= 0 {
+	if index := slices.IndexFunc(t.queue, func(other *queuedSlice) bool { return !other.isDecided }); index >= 0 {
 		return t.queue[index]
 	}
 	return nil
 }
 
-// finishSlice gives reply to member, unless that has one.
+// finishSlice gives reply to member, unless that is decided.
 func (s *Service) finishSlice(member *queuedSlice, reply commitReply) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if member.reply == nil {
-		reply.HasCommittedChecked, member.reply = member.hasCommittedChecked, &reply
-		member.wake()
+	if !member.isDecided {
+		member.setReply(reply)
 	}
+}
+
+func (q *queuedSlice) setReply(reply commitReply) {
+	reply.HasCommittedChecked, q.reply, q.isDecided = q.hasCommittedChecked, &reply, true
+	q.wake()
+}
+
+// finishCommittedSlices replies once the replicas have their receipts, which a flusher's release of its records must follow.
+func (s *Service) finishCommittedSlices(ctx context.Context, transaction *catalog.Transaction, committed []*queuedSlice) {
+	updateMembers := func(update func(*queuedSlice)) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, member := range committed {
+			update(member)
+		}
+	}
+	updateMembers(func(member *queuedSlice) { member.isDecided = true })
+	s.startTask(func() {
+		transaction.SendReceipts(context.WithoutCancel(ctx))
+		updateMembers(func(member *queuedSlice) { member.setReply(commitReply{Verdict: verdictValid}) })
+	})
 }
 
 // selectCommittable replies to the slices that no validation can make valid, and returns those that need one now.
@@ -263,12 +285,10 @@ func (s *Service) commitSlices(ctx context.Context, transaction *catalog.Transac
 	if err := s.config.CommitChange(ctx, transaction, change); err != nil {
 		return err
 	}
-	for _, member := range valid {
-		s.finishSlice(member, commitReply{Verdict: verdictValid})
-	}
 	for _, member := range waiting {
 		member.removeCheckedObjects()
 	}
+	s.finishCommittedSlices(ctx, transaction, valid)
 	return nil
 }
 

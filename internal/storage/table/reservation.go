@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"ringlog/internal/catalog"
@@ -62,8 +63,17 @@ type reservationReply struct {
 
 // reservation outlasts its commit, since the peers of the flusher learn of that later.
 type reservation struct {
-	source  catalog.Source
+	ids     model.IDSet
 	endTime time.Time
+}
+
+func (r *reservation) hasEnded(now time.Time) bool { return !now.Before(r.endTime) }
+
+func (t *tenantState) removeEndedReservations(now time.Time) {
+	maps.DeleteFunc(t.reservations, func(_ uint64, ended *reservation) bool { return ended.hasEnded(now) })
+	maps.DeleteFunc(t.partitionReservations, func(_ model.PartitionID, reservations []*reservation) bool {
+		return !slices.ContainsFunc(reservations, func(open *reservation) bool { return !open.hasEnded(now) })
+	})
 }
 
 func (s *Service) sendReservation(ctx context.Context, request reservationRequest) (reply reservationReply, _ error) {
@@ -90,17 +100,19 @@ func (s *Service) serveReservation(ctx context.Context, request *reservationRequ
 				renewed.endTime = endTime
 			}
 		}
-		if delete(state.reservations, request.SliceID); len(source.IDs) == 0 {
+		if previous := state.reservations[request.SliceID]; previous != nil {
+			delete(state.reservations, request.SliceID)
+			previous.endTime = now
+		}
+		if len(source.IDs) == 0 {
 			return
 		}
-		maps.DeleteFunc(state.reservations, func(_ uint64, other *reservation) bool {
-			isOver := !now.Before(other.endTime)
-			if !isOver && other.source.Partition == source.Partition {
-				source.IDs = source.IDs.Subtract(other.source.IDs)
-			}
-			return isOver
-		})
-		state.reservations[request.SliceID] = &reservation{source, endTime}
+		others := slices.DeleteFunc(state.partitionReservations[source.Partition], func(other *reservation) bool { return other.hasEnded(now) })
+		for _, other := range others {
+			source.IDs = source.IDs.Subtract(other.ids)
+		}
+		added := &reservation{source.IDs, endTime}
+		state.reservations[request.SliceID], state.partitionReservations[source.Partition] = added, append(others, added)
 	})
 	return reservationReply{Layout: s.decideLayout(request.Tenant, request.Layout), IDs: source.IDs}, nil
 }

@@ -160,6 +160,7 @@ func (s *Service) Maintain(ctx context.Context) {
 	s.mutex.Lock()
 	maps.DeleteFunc(s.tables, func(_ tableKey, t *servedTable) bool { return now.Sub(t.lastUse) >= idleTimeout })
 	maps.DeleteFunc(s.tenants, func(_ string, state *tenantState) bool {
+		state.removeEndedReservations(now)
 		return now.Sub(state.lastUse) >= idleTimeout && len(state.openSlices)+len(state.queue) == 0 && !state.isCommitting
 	})
 	tables := slices.Collect(maps.Values(s.tables))

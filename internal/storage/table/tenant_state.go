@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/model"
 )
 
 // maxNamedRoots is the number of a tenant's latest roots that a caller need not list again.
@@ -28,6 +29,8 @@ type tenantState struct {
 	// openSlices holds the slices of this node, and reservations those that it knows as their owner, by their IDs.
 	openSlices   map[uint64]*openSlice
 	reservations map[uint64]*reservation
+	// partitionReservations has the same reservations by partition.
+	partitionReservations map[model.PartitionID][]*reservation
 	// transaction allocates the object IDs of this node's slices. It is never committed, and was begun at beginTime.
 	transaction *catalog.Transaction
 	beginTime   time.Time
@@ -44,7 +47,10 @@ func (s *Service) updateTenant(tenant string, update func(*tenantState)) {
 	defer s.mutex.Unlock()
 	state := s.tenants[tenant]
 	if state == nil {
-		state = &tenantState{openSlices: map[uint64]*openSlice{}, reservations: map[uint64]*reservation{}}
+		state = &tenantState{
+			openSlices: map[uint64]*openSlice{}, reservations: map[uint64]*reservation{},
+			partitionReservations: map[model.PartitionID][]*reservation{},
+		}
 		s.tenants[tenant] = state
 	}
 	state.lastUse = s.environment.MonotonicNow()

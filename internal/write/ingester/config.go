@@ -85,7 +85,7 @@ func (c *Config) applyDefaults() {
 	flushBytes := min(int64(sched.GetCoreCount())*(32<<20), 128<<20)
 	c.Policy.FlushBytes = cmp.Or(c.Policy.FlushBytes, min(c.MemoryBytes, flushBytes, c.DiskBytes/4+1))
 	c.Policy.FlushConcurrency = cmp.Or(c.Policy.FlushConcurrency, max(1, min(int(c.MemoryBytes/(2*c.Policy.FlushBytes)), sched.GetCoreCount())))
-	c.Policy.MinSliceAge = cmp.Or(c.Policy.MinSliceAge, 500*time.Millisecond)
+	c.Policy.MinSliceAge = cmp.Or(c.Policy.MinSliceAge, 250*time.Millisecond)
 	c.Policy.PublishAge = cmp.Or(c.Policy.PublishAge, 30*time.Minute)
 	c.Policy.PublishBytes = cmp.Or(c.Policy.PublishBytes, 1<<30)
 	c.Policy.PublishSections = cmp.Or(c.Policy.PublishSections, int(c.MemoryBytes/noticeBytesPerSection))

@@ -51,7 +51,7 @@ func newMetrics(i *Ingester) metrics {
 		repairedRecords: newCounter("repaired_records_total", "Records that were copied from a peer."),
 		slicedEntries: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "ringlog_ingester_sliced_entries_total", Help: "Entries of this node's committed slices, by their time in its WAL.",
-		}, []string{"age"}),
+		}, []string{"tenant", "age"}),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "ringlog_ingester_failures_total", Help: "Failed disk, peer and bucket operations.",
 		}, []string{"operation"}),
@@ -67,6 +67,6 @@ func (m *metrics) countSlicedEntries(records []*replica.Record, now time.Time) {
 				label = limit.String()
 			}
 		}
-		m.slicedEntries.WithLabelValues(label).Add(float64(record.EntryCount))
+		m.slicedEntries.WithLabelValues(record.Tenant, label).Add(float64(record.EntryCount))
 	}
 }
