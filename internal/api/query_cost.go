@@ -27,8 +27,8 @@ const (
 
 // queryCost is what the parameters of a read request show of its cost.
 type queryCost struct {
-	isMetric bool
-	lineUse  pipeline.LineUse
+	isLog, isMetric bool
+	lineUse         pipeline.LineUse
 	// rangeLength is the longer of the time range and the windows of a metric query.
 	rangeLength time.Duration
 	limit       int
@@ -41,7 +41,7 @@ func estimateQueryCost(received *parameters) (cost queryCost) {
 		if syntax.EstimateMemory(text) > maxClassifiedBytes {
 			cost.lineUse = pipeline.LineRead
 		} else if query, err := logql.Parse(text); err == nil && query.Log != nil {
-			cost.lineUse = query.Log.GetLineUse()
+			cost.isLog, cost.lineUse = true, query.Log.GetLineUse()
 		} else if err == nil {
 			cost.isMetric = true
 			for _, leaf := range query.Metric.Leaves() {

@@ -61,7 +61,7 @@ func (s *server) newForwardingHandler(route string) tenantHandler {
 		return s.forwardQuery(writer, request, forward.Query{
 			Tenant: tenantID, Route: route, Path: request.URL.EscapedPath(), PathValues: pathValues.Encode(),
 			Form: form, Header: header.Encode(),
-			Class: cost.getClass(), Kind: cost.formatKind(route), Priority: cost.getPriority(),
+			Class: cost.getClass(), Kind: cost.formatKind(route), Priority: cost.getPriority(), IsLogQuery: cost.isLog,
 		})
 	})
 }

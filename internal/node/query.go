@@ -77,7 +77,9 @@ var errStopping = errors.New("the node is stopping")
 
 func (n *node) newForwarding(s *services) *forward.Service {
 	return forward.New(forward.Config{
-		Gate: s.gate, Registerer: n.registry, ListOwners: s.listQueryOwners, Self: s.server.GetPeer(), Client: s.client, Peers: s.peers,
+		Gate: s.gate, Registerer: n.registry, ListOwners: s.listQueryOwners,
+		CountOwners: func(tenantID string) int { return s.divideQueryLimit(tenantID).OwnerCount },
+		Self:        s.server.GetPeer(), Client: s.client, Peers: s.peers,
 		CheckReadiness: func() error {
 			if n.lifetime.Err() != nil {
 				return errStopping
@@ -88,10 +90,17 @@ func (n *node) newForwarding(s *services) *forward.Service {
 }
 
 // listQueryOwners is forward.Config.ListOwners.
-func (s *services) listQueryOwners(tenantID string) (owners []model.Peer) {
-	const candidateCount = 3
+func (s *services) listQueryOwners(tenantID string, count int) (owners []model.Peer) {
 	if s.versions.IsActive(forward.Feature) {
-		owners = s.selector.ListOwners(tenantID, candidateCount)
+		owners = s.selector.ListOwners(tenantID, count)
 	}
 	return owners
+}
+
+func (s *services) divideQueryLimit(tenantID string) forward.Division {
+	partitionCount := 0
+	if current := s.rings.Current(); current != nil && s.versions.IsActive(forward.Feature) {
+		partitionCount = len(current.GetReadSet(tenantID))
+	}
+	return forward.DivideLimit(s.tenants.GetLimits(tenantID).Query.MaxConcurrentCount, partitionCount)
 }

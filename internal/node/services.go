@@ -317,7 +317,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		GetTime: s.clock.Now, GetOwnershipStart: s.tenants.GetOwnershipStart, Logger: s.logger, Registerer: n.registry,
 	})
 	s.queries = &control.Registry{NodeID: s.identity.ID, GetLimits: s.tenants.GetLimits, Logger: s.logger, SlowThreshold: n.config.SlowQueryThreshold}
-	s.gate = admission.NewGate(func(tenantID string) int { return s.tenants.GetLimits(tenantID).Query.MaxConcurrentCount }, n.registry)
+	s.gate = admission.NewGate(func(tenantID string) int { return s.divideQueryLimit(tenantID).OwnerLimit }, n.registry)
 	s.forwarding = n.newForwarding(s)
 	return nil
 }

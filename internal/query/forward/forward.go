@@ -6,6 +6,8 @@
 // and open connections to its partitions. No answer depends on the choice of the node: if the owner fails, the next one
 // takes over.
 //
+// A tenant with a large shard has further owners, which divide its log queries. See owners.go.
+//
 // The receiving node's call stays open for the whole response, so its end cancels the query. Its reply is the last
 // chunk of the response, which is usually the only one. The owner sends each earlier chunk in a call of its own, which
 // returns when the client has taken the chunk. A slow client thus slows the encoder, and the result stays in the
@@ -51,6 +53,8 @@ type Query struct {
 	// Kind is as in admission.Gate.Enqueue.
 	Kind     string           `cbor:"8,keyasint,omitempty"`
 	Priority control.Priority `cbor:"9,keyasint,omitempty"`
+	// IsLogQuery lets the query run on any owner of a tenant that has several.
+	IsLogQuery bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Chunk is a part of a response. Its receiver must not modify it.
@@ -69,12 +73,13 @@ type Config struct {
 	Gate       *admission.Gate
 	Registerer prometheus.Registerer
 
-	// ListOwners returns the owner of tenant and its successors, or nothing if this node must run the query. If it is
-	// nil, the remaining fields are unused.
-	ListOwners func(tenant string) []model.Peer
-	Self       model.Peer
-	Client     *transport.Client
-	Peers      *peer.Nodes
+	// ListOwners returns the first count owners and successors of tenant, or nothing if this node must run the query. If
+	// it is nil, the remaining fields are unused. CountOwners, which may be nil, returns how many of those are owners.
+	ListOwners  func(tenant string, count int) []model.Peer
+	CountOwners func(tenant string) int
+	Self        model.Peer
+	Client      *transport.Client
+	Peers       *peer.Nodes
 	// CheckReadiness returns the reason, if any, for which this node should run no query of another node.
 	CheckReadiness func() error
 }
@@ -114,10 +119,7 @@ func (s *Service) SetExecutor(execute Executor) { s.owner.execute.Store(&execute
 // Run returns the last chunk of the response to query, after it has passed all earlier ones to write, one at a time.
 // actor is as in control.Description.
 func (s *Service) Run(ctx context.Context, query Query, actor string, write ChunkWriter) (Chunk, error) {
-	var targets []model.Peer
-	if s.config.ListOwners != nil {
-		targets = s.config.ListOwners(query.Tenant)
-	}
+	targets := s.listTargets(query)
 	// This node is the last resort, and never refuses its own requests.
 	if index := slices.IndexFunc(targets, func(target model.Peer) bool { return target.ID == s.config.Self.ID }); index >= 0 {
 		targets = targets[:index]

@@ -33,7 +33,7 @@ func startNodes(t *testing.T) (owner, successor, receiver *testNode) {
 		node := &testNode{server: server}
 		node.Service = New(Config{
 			Gate: newGate(64), Self: server.GetPeer(), Client: client, Peers: peer.NewNodes(client.IsHealthy),
-			ListOwners: func(string) []model.Peer { return owners[:2] },
+			ListOwners: func(string, int) []model.Peer { return owners[:2] },
 			CheckReadiness: func() error {
 				if node.isUnready.Load() {
 					return errors.New("injected")
