@@ -21,6 +21,8 @@ type Phase struct {
 	// TaskCount counts the tasks that have ended, and LastNode is the node of the last one.
 	TaskCount int
 	LastNode  model.NodeID
+	// BucketRequests counts the reads of the query's tasks that have ended during the phase.
+	BucketRequests int64
 }
 
 // phaseLog holds the first phases of a query, in the order of their ends.
@@ -56,6 +58,9 @@ func (l *phaseLog) format(queryStart time.Time) string {
 		text := fmt.Sprintf("%s %d-%d ms", phase.Name, offset.Milliseconds(), (offset + phase.Duration).Milliseconds())
 		if phase.TaskCount > 0 {
 			text += fmt.Sprintf(" (%d tasks, last on %s)", phase.TaskCount, phase.LastNode)
+		}
+		if phase.BucketRequests > 0 {
+			text += fmt.Sprintf(" with %d GETs", phase.BucketRequests)
 		}
 		texts = append(texts, text)
 	}

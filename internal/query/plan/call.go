@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/sched/stack"
 	"ringlog/internal/status"
+	"ringlog/internal/wait"
 )
 
 const (
@@ -47,6 +48,8 @@ type outcome[Parameters, Result any] struct {
 	// missingIndex is the index in Job.Sources of one of reply.MissingRecords, if there are any.
 	missingIndex int
 }
+
+func (o *outcome[Parameters, Result]) lacksRecords() bool { return len(o.reply.MissingRecords) > 0 }
 
 // durationEstimate predicts the duration of a batch from the first sampleCount that finish. The cost of a byte varies a
 // thousandfold between queries, so those of other queries would predict nothing.
@@ -116,6 +119,7 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 	start := time.Now()
 	hedgeDelay := min(s.query.coordinator.taskLatency.GetHedgeDelay(start, s.router.config.MinHedgeDelay), maxHedgeDelay)
 	var hasFirstEnded atomic.Bool
+	firstFailure := wait.NewSignal()
 	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
 		Targets: targets, Acceptable: peer.Unreachable,
 		IsLate: func(elapsed time.Duration) bool {
@@ -130,9 +134,12 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 		if attempt == 0 {
 			stack.Grow()
 			defer hasFirstEnded.Store(true)
-			return s.callNode(ctx, planned)
+			if outcomes, err = s.callNode(ctx, planned); err != nil {
+				firstFailure.Notify()
+			}
+			return outcomes, err
 		}
-		s.query.coordinator.redundantAttempts.Inc()
+		s.query.coordinator.redundantAttempts.WithLabelValues(s.describeHedge(planned, hasFirstEnded.Load())).Inc()
 		s.router.addPenalty(planned.node, attemptCount == maxAttempts)
 		remainingCount := attemptCount
 		if !isNewlyUnreachable() {
@@ -146,11 +153,30 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 			outcomes = append(outcomes, finished...)
 			return err
 		})
+		if err == nil && s.job.IsAllOrNothing && slices.ContainsFunc(outcomes, (*outcome[Parameters, Result]).lacksRecords) {
+			// A replica that lags lacks the newest records, and so answers quickly. Its win would repeat the whole job.
+			wait.SleepInterruptibly(ctx, maxHedgeDelay, firstFailure)
+			return outcomes, context.Cause(ctx)
+		}
 		if err == nil && !hasFirstEnded.Load() && time.Since(start) >= minEjectionDelay && !s.router.isExcluded(planned.node) {
 			s.router.config.Peers.Eject(target, len(s.router.ring.Nodes))
 		}
 		return outcomes, err
 	})
+}
+
+// describeHedge returns the label of the metric for a further attempt of planned.
+func (s *scatter[Parameters, Result]) describeHedge(planned batch, hasFailed bool) string {
+	cause, sources := "late", "records"
+	if target, _ := s.router.getPeer(planned.node); hasFailed {
+		cause = "failed"
+	} else if s.router.config.Peers.GetCondition(target) >= peer.Avoided {
+		cause = "avoided"
+	}
+	if slices.ContainsFunc(planned.indexes, func(index int) bool { return s.job.Sources[index].Section != nil }) {
+		sources = "objects"
+	}
+	return cause + "_" + sources
 }
 
 // estimateFetchTime returns how long a hedge would take to fetch the indexed sections. That loads the cluster just when

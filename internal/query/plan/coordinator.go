@@ -94,7 +94,8 @@ type Coordinator struct {
 	phaseDuration                *prometheus.HistogramVec
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec
-	redundantAttempts, restarts  prometheus.Counter
+	redundantAttempts            *prometheus.CounterVec
+	restarts                     prometheus.Counter
 }
 
 // NewCoordinator returns a coordinator. It starts no goroutine.
@@ -126,7 +127,7 @@ func NewCoordinator(config Config) *Coordinator {
 			Buckets: prometheus.ExponentialBuckets(0.004, 4, 6),
 		}, []string{"phase"}),
 		partitionTasks:    factory.NewCounterVec(describe("partition_tasks_total", "Attempts of partition tasks, by result."), []string{"result"}),
-		redundantAttempts: factory.NewCounter(describe("redundant_attempts_total", "Hedged and retried task attempts.")),
+		redundantAttempts: factory.NewCounterVec(describe("redundant_attempts_total", "Hedged and retried task attempts, by cause."), []string{"cause"}),
 		restarts:          factory.NewCounter(describe("restarts_total", "Queries that restarted after waiting for result memory.")),
 	}
 }

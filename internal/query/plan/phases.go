@@ -22,14 +22,15 @@ const partitionTaskKind = "partition"
 
 // phaseTimer measures one phase for the metrics and for the log of slow queries.
 type phaseTimer struct {
-	query *Query
+	query                 *Query
+	initialBucketRequests int64
 	// mutex guards phase.
 	mutex sync.Mutex
 	phase control.Phase
 }
 
 func (q *Query) startPhase(name string) *phaseTimer {
-	return &phaseTimer{query: q, phase: control.Phase{Name: name, Start: time.Now()}}
+	return &phaseTimer{query: q, initialBucketRequests: q.getStatistics().BucketRequests, phase: control.Phase{Name: name, Start: time.Now()}}
 }
 
 // addTask counts a task that has just ended.
@@ -42,6 +43,7 @@ func (t *phaseTimer) addTask(node model.NodeID) {
 
 func (t *phaseTimer) endPhase(ctx context.Context) {
 	t.phase.Duration = time.Since(t.phase.Start)
+	t.phase.BucketRequests = t.query.getStatistics().BucketRequests - t.initialBucketRequests
 	label := t.query.kind + "_" + t.phase.Name
 	if t.query.priority == control.PriorityUrgent {
 		label = "narrow_" + label
