@@ -36,12 +36,18 @@ func replaceNaively(pattern, replacement, text string) string {
 }
 
 func TestReplacementMatchesPackageRegexp(t *testing.T) {
+	atoms := rapid.SampledFrom([]string{
+		"a", "a+", "b?", "[12]{2,}", `\b`, `\B`, "^", "$", "(?m:$)", "(?m:^)", ".", ".*?", `\s`, "é", "(?i:[KÉ])", "(?i:k)", "[^a]", "(?:1|ab)", `\x{FFFD}`,
+	})
+	joinAtoms := func(atoms []string) string { return strings.Join(atoms, "") }
+	patterns := rapid.OneOf(rapid.SampledFrom(testPatterns), rapid.Map(rapid.SliceOfN(atoms, 1, 4), joinAtoms).
+		Filter(func(pattern string) bool { return !regexp.MustCompile(pattern).MatchString("") }))
 	rapid.Check(t, func(t *rapid.T) {
-		pattern, replacement := rapid.SampledFrom(testPatterns).Draw(t, "pattern"), "<$$>"
+		pattern, replacement := patterns.Draw(t, "pattern"), "<$$>"
 		if strings.Contains(pattern, "digit") {
 			replacement = "${digit}x$1"
 		}
-		text := drawText(t, "text") + rapid.SampledFrom([]string{"", "\xff1", "\xc3a"}).Draw(t, "invalid") + drawText(t, "tail")
+		text := drawText(t, "text") + rapid.SampledFrom([]string{"", "\xff1", "\xc3a", "\u212ak"}).Draw(t, "invalid") + drawText(t, "tail")
 		if rapid.IntRange(0, 9).Draw(t, "length") == 0 {
 			text += strings.Repeat("-", 4*maxFinderBytes) + text
 		}

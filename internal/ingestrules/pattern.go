@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"regexp"
 	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"ringlog/internal/sched/checkpoint"
@@ -23,6 +25,8 @@ const (
 	// maxFinderBytes is the longest text for a textsearch.SubmatchFinder, which reads the whole text in each call. The
 	// time for a longer one would be the product of its length and its number of matches.
 	maxFinderBytes = 8 << 10
+	// minSearchWork is the fixed cost of one search, in the units of checkpoint.Counter.
+	minSearchWork = 32
 )
 
 // pattern is the compiled pattern and replacement of a rule.
@@ -32,6 +36,9 @@ type pattern struct {
 	// such as ^ or \b, for which the search after a match must see the preceding character.
 	afterContext *textsearch.Regexp
 	replacement  []replacementPart
+	// alphabet has each byte that a match may include, and minBytes is a positive lower bound of a match's length.
+	alphabet [256]bool
+	minBytes int
 }
 
 // replacementPart is a literal, followed by the text of a group unless groupIndex is 0.
@@ -52,6 +59,7 @@ func compilePattern(text string, replacement *string) (*pattern, error) {
 		return nil, fmt.Errorf("pattern exceeds the limit of %d bytes, or of %d instructions", maxTextBytes, maxPatternSize)
 	}
 	p := &pattern{}
+	p.minBytes = max(p.addAlphabet(tree), 1)
 	if p.expression, err = textsearch.CompileRegexp(text); err == nil && p.expression.MayHaveAssertion() {
 		p.afterContext, err = textsearch.CompileRegexp(`(?s:.)(` + tree.String() + `)`)
 	}
@@ -65,6 +73,50 @@ func compilePattern(text string, replacement *string) (*pattern, error) {
 	}
 	p.replacement, err = parseReplacement(*replacement, p.expression.SubexpNames())
 	return p, err
+}
+
+// addAlphabet adds the bytes of tree to p.alphabet, and returns the least number of characters that tree matches. The
+// bytes outside ASCII are added all together, so that a candidate splits no character.
+func (p *pattern) addAlphabet(tree *syntax.Regexp) (minLength int) {
+	addRange := func(first, last rune) {
+		if last >= utf8.RuneSelf {
+			first, last = min(first, utf8.RuneSelf), math.MaxUint8
+		}
+		for ; first <= last; first++ {
+			p.alphabet[first] = true
+		}
+	}
+	lengths := make([]int, len(tree.Sub))
+	for index, child := range tree.Sub {
+		lengths[index] = p.addAlphabet(child)
+		minLength += lengths[index]
+	}
+	switch tree.Op {
+	case syntax.OpLiteral:
+		for _, character := range tree.Rune {
+			addRange(character, character)
+			for other := unicode.SimpleFold(character); tree.Flags&syntax.FoldCase != 0 && other != character; other = unicode.SimpleFold(other) {
+				addRange(other, other)
+			}
+		}
+		return len(tree.Rune)
+	case syntax.OpCharClass:
+		for bounds := range slices.Chunk(tree.Rune, 2) {
+			addRange(bounds[0], bounds[1])
+		}
+		return 1
+	case syntax.OpAnyChar, syntax.OpAnyCharNotNL:
+		addRange(0, unicode.MaxRune)
+		return 1
+	case syntax.OpAlternate:
+		return slices.Min(lengths)
+	case syntax.OpStar, syntax.OpQuest:
+		return 0
+	case syntax.OpRepeat:
+		return tree.Min * minLength
+	default:
+		return minLength
+	}
 }
 
 var referencePattern = regexp.MustCompile(`\$(\$|\w+|\{\w+\})`)
@@ -103,19 +155,50 @@ type replacer struct {
 // function cannot yield the CPU, and takes quadratic time for some patterns.
 func (r *replacer) findMatches(text []byte) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
-		for position := 0; position < len(text); {
-			bounds := r.findNextMatch(text, position)
-			if bounds == nil || r.checkpoints.Err() != nil {
-				return
-			}
-			if position = bounds[1]; bounds[0] == position {
-				_, size := utf8.DecodeRune(text[position:])
-				position += size
-			} else if !yield(bounds) {
-				return
+		if len(text) < r.minBytes || r.checkpoints.AddWork(len(text)) != nil || !r.expression.Requirement().Match(text) {
+			return
+		}
+		for position, end := r.findCandidate(text, 0); position < end; position, end = r.findCandidate(text, end) {
+			// An assertion must see the byte after the candidate, which no match can include.
+			window := text[:min(end+1, len(text))]
+			for position < end {
+				bounds := r.findNextMatch(window, position)
+				if r.checkpoints.Err() != nil {
+					return
+				}
+				if bounds == nil {
+					break
+				}
+				if position = bounds[1]; bounds[0] == position {
+					_, size := utf8.DecodeRune(text[position:])
+					position += size
+				} else if !yield(bounds) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// findCandidate returns the next maximal range of at least minBytes within the alphabet, or an empty one. Each match
+// lies in such a range, and a table finds it several times as fast as an automaton.
+func (p *pattern) findCandidate(text []byte, position int) (start, end int) {
+	for start = position; start+p.minBytes <= len(text); {
+		// A byte outside the alphabet at the end of the shortest range excludes all starts before it.
+		index := start + p.minBytes - 1
+		for index >= start && p.alphabet[text[index]] {
+			index--
+		}
+		if index >= start {
+			start = index + 1
+			continue
+		}
+		for end = start + p.minBytes; end < len(text) && p.alphabet[text[end]]; {
+			end++
+		}
+		return start, end
+	}
+	return len(text), len(text)
 }
 
 func (r *replacer) findNextMatch(text []byte, position int) (bounds []int) {
@@ -124,7 +207,7 @@ func (r *replacer) findNextMatch(text []byte, position int) (bounds []int) {
 		expression, position = r.afterContext, position-1
 	}
 	switch rest := text[position:]; {
-	case r.checkpoints.AddWork(1) != nil || !expression.MatchWithCheckpoints(rest, r.checkpoints):
+	case r.checkpoints.AddWork(minSearchWork) != nil || !expression.MatchWithCheckpoints(rest, r.checkpoints):
 		return nil
 	case expression == r.expression && len(rest) <= maxFinderBytes:
 		if r.finder == nil {

@@ -47,6 +47,7 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 		j.state.lastUsed = time.Now()
 		burst = limiter.GetBurst()
 		j.isAboveBaseline = burst.IsAboveBaseline
+		j.hasCostlyRules = j.state.ruleDebt.isExcessive(j.state.lastUsed)
 		if err = limiter.Check(); err != nil {
 			d.countRefusal(causeRate)
 		} else if j.backlogRoute = d.selectBacklogRoute(j, burst); j.backlogRoute == routeNowhere {
@@ -110,7 +111,10 @@ func (j *pushJob) newWindowRequest(burst admission.Burst) admission.WindowReques
 	return request
 }
 
-func (d *Distributor) selectWindow(burst admission.Burst) *admission.Window {
+func (d *Distributor) selectWindow(j *pushJob, burst admission.Burst) *admission.Window {
+	if j.hasCostlyRules {
+		return d.costlyRuleWindow
+	}
 	if burst.IsActive {
 		return d.burstWindow
 	}
@@ -154,7 +158,7 @@ func (d *Distributor) scheduleRetry(j *pushJob, err error) error {
 
 // routeInWindow is route within the node's flow control.
 func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admission.Burst) (push.Rejection, error) {
-	window, request := d.selectWindow(burst), j.newWindowRequest(burst)
+	window, request := d.selectWindow(j, burst), j.newWindowRequest(burst)
 	waitStart := time.Now()
 	if !window.Acquire(ctx, request, maxWindowWait) {
 		return push.Rejection{}, d.refuseOverload(j, burst, causeBaselineTimeout, causeBurstTimeout)
@@ -183,6 +187,11 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 
 // refuseOverload counts a push that got no room in its window, and returns its error.
 func (d *Distributor) refuseOverload(j *pushJob, burst admission.Burst, baselineCause, burstCause refusalCause) error {
+	if j.hasCostlyRules {
+		d.countRefusal(causeCostlyRules)
+		d.countUndecoded(j, outcomeRateLimited)
+		return errCostlyRules
+	}
 	if burst.IsActive {
 		d.countRefusal(burstCause)
 	} else {

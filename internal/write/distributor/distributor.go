@@ -102,7 +102,9 @@ type Distributor struct {
 	// retries schedules the pushes that get errOverloaded.
 	retries       admission.RetrySchedule
 	runningPushes runningPushes
-	dailyCounter  *dailylimit.Counter
+	// costlyRuleWindow has the pushes of tenants with an excessive ruleDebt.
+	costlyRuleWindow *admission.Window
+	dailyCounter     *dailylimit.Counter
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState
@@ -123,6 +125,7 @@ func New(config Config) *Distributor {
 		config:            config,
 		burstWindow:       admission.NewBurstWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
 		baselineWindow:    admission.NewWindow(minBaselineWindowBytes*coreCount, baselineTargetDelay),
+		costlyRuleWindow:  admission.NewWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
 		arrivalWindow:     admission.NewWindow(arrivalWindowBytes, 0),
 		tenants:           map[string]*tenantState{},
 		renewals:          make(chan *tenantState, maxQueuedRenewals),
@@ -203,7 +206,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (_ push.Rejecti
 	}
 	upload := j.newWindowRequest(burst)
 	upload.IsPrefetched = request.IsPrefetched
-	finishUpload, isAdmitted := d.selectWindow(burst).AdmitUpload(upload)
+	finishUpload, isAdmitted := d.selectWindow(j, burst).AdmitUpload(upload)
 	if !isAdmitted {
 		return push.Rejection{}, d.refuseOverload(j, burst, causeBaselineQueue, causeBurstQueue)
 	}
@@ -293,8 +296,8 @@ type pushJob struct {
 	// isForwarded means that another node has received the push.
 	isForwarded  bool
 	backlogRoute backlogRoute
-	// isAboveBaseline is the tenant's state at the push's arrival.
-	isAboveBaseline bool
+	// isAboveBaseline and hasCostlyRules are the tenant's state at the push's arrival.
+	isAboveBaseline, hasCostlyRules bool
 	// isAdmitted is set once this node may have stored entries. It has then charged admittedBytes.
 	isAdmitted    bool
 	admittedBytes int64

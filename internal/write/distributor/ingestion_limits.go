@@ -2,6 +2,7 @@ package distributor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/push"
 	"ringlog/internal/sched"
+	"ringlog/internal/status"
 	"ringlog/internal/write/admission"
 	"ringlog/internal/write/dailylimit"
 )
@@ -24,6 +26,28 @@ const (
 	// dailyMarginSeconds of the highest rate and the whole allowance make up dailylimit.Limit.MarginBytes.
 	dailyMarginSeconds = 6
 )
+
+var errCostlyRules = status.Errorf(status.RateLimited,
+	"the tenant's ingestion_rules need too much CPU time for its pushes; simplify them; nothing of this push was stored")
+
+// ruleDebt is a leaky bucket of the CPU time that a tenant's pushes have taken on this node beyond ruleTimePerByte. A
+// window takes slow pushes for overload, and shrinks for all of its tenants, so a tenant in debt uses a separate one.
+type ruleDebt struct{ repaymentTime time.Time }
+
+// A debt shrinks by the time of 1/ruleDebtFactor of a core. A single stall of the process does not make it excessive.
+const (
+	ruleDebtFactor                 = 10
+	excessiveRuleDebt, maxRuleDebt = 200 * time.Millisecond, 1500 * time.Millisecond
+)
+
+func (r *ruleDebt) addTime(now time.Time, excess time.Duration) {
+	remaining := max(r.repaymentTime.Sub(now), 0) + ruleDebtFactor*max(excess, 0)
+	r.repaymentTime = now.Add(min(remaining, ruleDebtFactor*maxRuleDebt))
+}
+
+func (r *ruleDebt) isExcessive(now time.Time) bool {
+	return r.repaymentTime.After(now.Add(ruleDebtFactor * excessiveRuleDebt))
+}
 
 // compiledLimit caches the compiled form of a tenant's limit.
 type compiledLimit[Value any] struct {
@@ -84,10 +108,15 @@ func (d *Distributor) decodePush(
 	// admit counts the stored bytes. This also counts a push that has timed out in a rule.
 	workBytes := max(result.PushedBytes, int64(slot.GetComputeTime()/ruleTimePerByte))
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
+		j.state.ruleDebt.addTime(time.Now(), time.Duration(workBytes-result.PushedBytes)*ruleTimePerByte)
 		limiter.Offer(max(workBytes-batch.RawBytes, 0))
 		limiter.Charge(max(workBytes/unstoredBytesDivisor-batch.RawBytes, 0))
 		d.queueRenewalIfDue(j.state)
 	})
+	if errors.Is(err, context.DeadlineExceeded) && result.PushedBytes > 0 {
+		err = newUnavailableError(fmt.Errorf("the push timed out in the tenant's ingestion_rules, after %s of CPU time: %w",
+			slot.GetComputeTime().Round(time.Millisecond), context.DeadlineExceeded))
+	}
 	return batch, err
 }
 

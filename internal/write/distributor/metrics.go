@@ -36,6 +36,7 @@ type refusalCause string
 const (
 	causeRate            refusalCause = "rate"
 	causeDailyLimit      refusalCause = "daily_limit"
+	causeCostlyRules     refusalCause = "costly_rules"
 	causeBacklog         refusalCause = "backlog"
 	causeBurstQueue      refusalCause = "burst_queue"
 	causeBurstTimeout    refusalCause = "burst_timeout"

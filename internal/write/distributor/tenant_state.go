@@ -42,6 +42,7 @@ type tenantState struct {
 	limiter admission.Limiter
 	// lastUsed is when the limiter was last checked, or reported to.
 	lastUsed time.Time
+	ruleDebt ruleDebt
 	// largeUntil is when the tenant becomes small.
 	largeUntil time.Time
 	// remoteMaxMultiple is the last forwardResponse.MaxMultiple. It applies until remoteLimitExpiry.
