@@ -103,10 +103,10 @@ func (j *pushJob) recordExpansion(rawBytes int64) {
 }
 
 func (j *pushJob) newWindowRequest(burst admission.Burst) admission.WindowRequest {
-	request := admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes}
+	request := admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes, IsExcess: burst.IsActive}
 	// A few pushes are many times the baseline of a small tenant, which must not wait behind those that may be refused.
 	if burst.IsAboveBaseline {
-		request.Priority, request.IsExcess = burst.BaselineMultiple, true
+		request.Priority = burst.BaselineMultiple
 	}
 	return request
 }
