@@ -50,6 +50,9 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 		func() float64 { return float64(monitor.CountOutliers()) })
 	addGauge("ringlog_neighbor_round_trip_seconds", "Median time in which the other replicas of this node's partitions answer a probe.",
 		func() float64 { return s.peers.GetOwnRoundTrip().Seconds() })
+	promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "ringlog_congestions_total", Help: "Times that this node has become unready for a few seconds, because its packets waited in queues.",
+	}, func() float64 { return float64(monitor.CountCongestions()) })
 	return monitor
 }
 

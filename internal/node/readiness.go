@@ -50,7 +50,7 @@ type readiness struct {
 
 // CheckReadiness implements api.Node.
 func (s *services) CheckReadiness() error {
-	return cmp.Or(s.checkReadinessIgnoringSpeed(), s.loadMonitor.CheckOutlier())
+	return cmp.Or(s.checkReadinessIgnoringSpeed(), s.loadMonitor.CheckOutlier(), s.loadMonitor.CheckCongestion())
 }
 
 // checkRulerReadiness ignores the link to the bucket. Rules on unflushed lines work without it, and the ruler has its own handover.

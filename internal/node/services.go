@@ -301,6 +301,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 				ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay,
 				WritePosition: s.writePosition, AdvanceRingVersion: s.rings.AdvanceRingVersion,
 			},
+			IsOutlier:      func() bool { return s.loadMonitor.CheckOutlier() != nil },
 			UsesSlices:     s.usesSlices,
 			CheckNodeFault: s.checkLocalFault, IsBusy: s.loadMonitor.IsBusy, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {

@@ -73,8 +73,10 @@ type MonitorConfig struct {
 // steal time instead, which also still show the cause after the work has left.
 type Monitor struct {
 	config MonitorConfig
-	// outlierCause holds nil unless the node is an outlier.
-	outlierCause atomic.Pointer[error]
+	// outlierCause holds nil unless the node is an outlier, and congestionCause unless it is congested.
+	outlierCause    atomic.Pointer[error]
+	congestionCause atomic.Pointer[error]
+	congestionCount atomic.Int64
 	// meanSaturation, searchShare and stealRatio hold the bits of a float64.
 	meanSaturation, searchShare, stealRatio atomic.Uint64
 	neighborSpeed                           atomic.Pointer[float64]
@@ -86,9 +88,10 @@ type Monitor struct {
 	// slowdown and neighborSlowdown are the mean inverses of the measured speeds.
 	slowdown, neighborSlowdown float64
 	// delayTime is when the node was last delayed while it was no outlier.
-	delayTime time.Time
-	cpuTimes  CPUTimes
-	verdict   verdict
+	delayTime  time.Time
+	cpuTimes   CPUTimes
+	verdict    verdict
+	congestion congestion
 	// gossipCount counts the renewals of claims that were sent.
 	gossipCount int
 }
@@ -100,7 +103,8 @@ func NewMonitor(config MonitorConfig) *Monitor {
 	config.Table.sendProbe = config.SendProbe
 	return &Monitor{
 		config: config, slowdown: 1, neighborSlowdown: 1, claims: claimSet{claims: map[model.Peer]Claim{}},
-		verdict: verdict{holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}},
+		congestion: congestion{backoff: wait.Backoff{Min: minCongestedTime, Max: maxCongestedTime}},
+		verdict:    verdict{holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}},
 	}
 }
 
@@ -158,19 +162,19 @@ func (m *Monitor) Run(ctx context.Context) error {
 		}
 		peers := m.summarizePeers()
 		m.load.IsBusy = peers.normalCount > 0 && m.load.Saturation >= minBusySaturation &&
-			(m.load.Saturation > peers.median.Saturation+saturationMargin || isFarAbove(m.load.QueueDelay, peers.median.QueueDelay) ||
-				isFarAbove(m.roundTrip, peers.median.IODelay))
+			(m.load.Saturation > peers.median.Saturation+saturationMargin || isFarAbove(m.load.QueueDelay, peers.median.QueueDelay))
 		isCheckDue := time.Since(checkTime) >= checkInterval
 		if isCheckDue {
 			m.sampleStealTime(time.Since(checkTime))
 			checkTime = time.Now()
 			m.probeNeighbors()
 			m.probeUnlistedOutliers(peers.outliers)
+			m.updateCongestion(peers)
 			m.updateVerdict(peers)
 		}
 		m.updateOutliers(isCheckDue)
 		m.applyVerdict()
-		m.load.IsBusy = m.load.IsBusy || m.load.IsOutlier
+		m.load.IsBusy = m.load.IsBusy || m.load.IsOutlier || time.Now().Before(m.congestion.busyEnd)
 		report := m.load.encodeReport(sequence)
 		m.config.Table.RecordLoad(m.config.Self, report)
 		if !isReady && !m.load.IsOutlier {
@@ -194,9 +198,9 @@ func getLowerMedian[Value time.Duration | float64](values []Value) Value {
 
 // peerSummary describes the reachable peers with a recent report. median is over the normalCount that are no outliers.
 type peerSummary struct {
-	median      Load
-	normalCount int
-	outliers    []model.Peer
+	median                      Load
+	normalCount, congestedCount int
+	outliers                    []model.Peer
 }
 
 func (m *Monitor) summarizePeers() (summary peerSummary) {
@@ -216,6 +220,11 @@ func (m *Monitor) summarizePeers() (summary peerSummary) {
 	// This is the upper median. The lower one of two peers would be that of an idle WAL, which has no sync time.
 	if slices.Sort(ioDelays); len(ioDelays) > 0 {
 		summary.median.IODelay = ioDelays[len(ioDelays)/2]
+	}
+	for _, delay := range ioDelays {
+		if isCongestedDelay(delay, summary.median.IODelay) {
+			summary.congestedCount++
+		}
 	}
 	return summary
 }

@@ -132,6 +132,12 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.reports[index] = report
+			// All nodes exchange other calls too, until one is an outlier.
+			for otherIndex, other := range c.monitors {
+				if report != 0 && report&outlierFlag == 0 && otherIndex != index && c.machines[index].delay < time.Second {
+					other.config.Table.RecordLoad(c.peers[index], report)
+				}
+			}
 		},
 	})
 }

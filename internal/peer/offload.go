@@ -34,7 +34,7 @@ func (t *Table[Target]) SelectOffloadTarget(self Target, groups ...[]Target) (ta
 			index = (index + 1 + rand.IntN(len(group)-1)) % len(group)
 		}
 		load, isRecent := t.copyState(group[index]).getLoad(time.Now())
-		if isRecent && load.Saturation+offloadMargin <= maxThreshold && t.GetCondition(group[index]) == Healthy {
+		if isRecent && !load.IsBusy && load.Saturation+offloadMargin <= maxThreshold && t.GetCondition(group[index]) == Healthy {
 			return group[index], true
 		}
 	}

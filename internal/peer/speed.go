@@ -15,7 +15,7 @@ const (
 	minDelayedSpeed = 0.7
 	slowDelayMargin = 15 * time.Millisecond
 	// Such a node has recovered at minRecoveredSpeed times their speed.
-	minRecoveredSpeed = 0.8
+	minRecoveredSpeed = 0.75
 	// From maxStealRatio on, a node need not wait for delays. At the production load, the mean push of a node took 25 to 35 ms below that
 	// ratio, 180 ms at 0.6, and 1 s at 0.7.
 	maxStealRatio = 0.4

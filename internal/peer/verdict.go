@@ -19,7 +19,7 @@ const (
 	minOutlierTime = time.Minute
 	maxOutlierTime = 4 * time.Minute
 	// A claim follows the measured slowdown only once they differ by slowdownChangeFactor, so that similar nodes keep their order.
-	slowdownChangeFactor = 1.4
+	slowdownChangeFactor = 1.25
 	// A delay of the link or the disk counts as delaySlowdown, just below a speed that makes a node slow.
 	delaySlowdown = 1.4
 )
@@ -39,7 +39,8 @@ type verdict struct {
 }
 
 // findSlowness returns nil unless the machine is slow at this moment.
-func (m *Monitor) findSlowness(median Load) error {
+func (m *Monitor) findSlowness(peers peerSummary) error {
+	median := peers.median
 	// A lack of CPU time lengthens the round trips too. It is checked first, since it outlasts them.
 	if err := m.checkSpeed(median); err != nil {
 		return err
@@ -47,8 +48,12 @@ func (m *Monitor) findSlowness(median Load) error {
 	if syncTime := m.config.GetSyncTime(); isFarAbove(syncTime, median.IODelay) {
 		return fmt.Errorf("a sync of its disk takes %s", syncTime.Round(time.Millisecond))
 	}
-	// The round trips of a node with much work include its own queues. It is busy instead, and a slow link shows once work has left it.
-	if isFarAbove(m.roundTrip, median.IODelay) && m.load.Saturation < minBusySaturation {
+	// The round trips of a node with work include its own queues, so a slow link shows once the work that can move has left it.
+	maxSaturation := minBusySaturation
+	if peers.normalCount >= peersPerCongested {
+		maxSaturation = minLoadedSaturation
+	}
+	if isFarAbove(m.roundTrip, median.IODelay) && m.load.Saturation < maxSaturation {
 		return fmt.Errorf("a round trip to another node takes %s", m.roundTrip.Round(time.Millisecond))
 	}
 	return nil
@@ -60,7 +65,7 @@ func (m *Monitor) updateVerdict(peers peerSummary) {
 	var cause error
 	isAllowed := peers.normalCount >= model.QuorumSize && (m.config.CanSendClaims() || m.hasRoomWithoutClaims(peers))
 	if isAllowed && (wasSlow || !now.Before(v.holdEnd)) {
-		cause = m.findSlowness(peers.median)
+		cause = m.findSlowness(peers)
 	}
 	if v.disagreementCount++; (cause != nil) == wasSlow || isAllowed && now.Before(v.holdEnd) {
 		v.disagreementCount = 0
@@ -78,8 +83,12 @@ func (m *Monitor) updateVerdict(peers peerSummary) {
 		v.cause, v.slowdown, v.disagreementCount, v.changeTime = cause, 0, 0, now
 	}
 	if v.cause != nil {
+		// A node that has recovered, and only waits for holdEnd, makes room for any other.
 		slowdown := max(m.slowdown/m.neighborSlowdown, delaySlowdown)
-		if slowdown > v.slowdown*slowdownChangeFactor || slowdown < v.slowdown/slowdownChangeFactor {
+		if cause == nil {
+			slowdown = 1
+		}
+		if min(slowdown, v.slowdown) <= 1 || slowdown > v.slowdown*slowdownChangeFactor || slowdown < v.slowdown/slowdownChangeFactor {
 			v.slowdown = slowdown
 		}
 	}

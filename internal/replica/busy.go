@@ -7,9 +7,9 @@ const busyHandoverTime = 300 * time.Millisecond
 
 // busyState lets a replica on a slow or overloaded node leave its flushes and slices to its peers.
 type busyState struct {
-	// isBusy is what summaries say. The replica itself acts as busy until busyEndTime.
-	isBusy      bool
-	busyEndTime time.Time
+	// isBusy and isOutlier are what summaries say. The replica itself acts as busy until busyEndTime.
+	isBusy, isOutlier bool
+	busyEndTime       time.Time
 }
 
 // updateBusyState makes a replica stop flushing before its peers start, and resume only after they have heard that it will.
@@ -19,15 +19,20 @@ func (r *Replica) updateBusyState(now time.Time) {
 	if isBusy || r.isBusy {
 		r.busyEndTime = now.Add(busyHandoverTime)
 	}
-	r.isSummaryDue = r.isSummaryDue || isBusy != r.isBusy
-	r.isBusy = isBusy
+	// Summary.IsOutlier needs cluster version 3, as slices do.
+	isOutlier := isBusy && r.usesSlices() && r.config.IsOutlier != nil && r.config.IsOutlier()
+	r.isSummaryDue = r.isSummaryDue || isBusy != r.isBusy || isOutlier != r.isOutlier
+	r.isBusy, r.isOutlier = isBusy, isOutlier
 }
 
 // precedesInFlushing reports whether p, rather than this replica, flushes the records of one class that both hold. Busy replicas
-// come last. Slices follow the order of small tenants.
+// come last, and outliers last among those. Slices follow the order of small tenants.
 func (r *Replica) precedesInFlushing(p *peer, isLarge bool) bool {
 	if isBusy := r.tickTime.Before(r.busyEndTime); isBusy != p.summary.IsBusy {
 		return isBusy
+	}
+	if r.isOutlier != p.summary.IsOutlier {
+		return r.isOutlier
 	}
 	if isLarge && p.summary.FlushTurn != r.flushTurn {
 		return p.summary.FlushTurn < r.flushTurn

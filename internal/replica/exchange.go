@@ -63,6 +63,8 @@ type Summary struct {
 	FlushTurn uint64 `cbor:",omitzero"`
 	// IsBusy is the result of Config.IsBusy.
 	IsBusy bool `cbor:",omitempty"`
+	// IsOutlier is the result of Config.IsOutlier.
+	IsOutlier bool `cbor:",omitempty" since:"3"`
 }
 
 // exchange is the state of sending summaries.
@@ -122,7 +124,7 @@ func (r *Replica) sendSummaries(now time.Time) {
 		Records: slices.Clone(r.recordIDs), Damaged: slices.Clone(r.damagedIDs), Notices: slices.Clone(r.noticeIDs),
 		Covered: r.coveredIDs, Watermark: r.savedState.Watermark,
 		Flush: r.flusher.summarize(now), Publish: r.publisher.summarize(now), MayHaveLostRecords: r.mayHaveLostRecords(),
-		FlushTurn: r.flushTurn, IsBusy: r.isBusy,
+		FlushTurn: r.flushTurn, IsBusy: r.isBusy, IsOutlier: r.isOutlier,
 	}
 	summary.Vote.Seen = r.savedState.Seen
 	failingTenants, slicedIDs := r.summarizeSlices(now)

@@ -46,6 +46,8 @@ type Config struct {
 	HasUnreadableFiles bool
 	// IsBusy, if not nil, reports whether the node has more work than its peers, and should leave flushes to them.
 	IsBusy func() bool
+	// IsOutlier, if not nil, reports whether the node is a slow machine, which leaves flushes even to busy peers.
+	IsOutlier func() bool
 	// UsesSlices, if not nil, reports whether large tenants are published in slices instead of through level 0. It never becomes false again.
 	UsesSlices func() bool
 	Policy     Policy

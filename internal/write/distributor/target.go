@@ -95,7 +95,12 @@ func (d *Distributor) selectDistributor(r *ring.Ring, j *pushJob) (target model.
 	}
 	first := j.state.addForwardedBytes(time.Now(), j.bodyBytes) / forwardedBytesPerTarget % int64(len(targets))
 	targets = slices.Concat(targets[first:], targets[:first])
-	index, condition := d.config.Peers.SelectTarget(targets, peer.Healthy, nil)
+	index, condition := d.config.Peers.SelectTarget(targets, peer.Healthy, func(index int) bool {
+		return d.config.Peers.GetLoad(targets[index]).IsBusy
+	})
+	if index < 0 || condition != peer.Healthy {
+		index, condition = d.config.Peers.SelectTarget(targets, peer.Healthy, nil)
+	}
 	return targets[index], condition == peer.Healthy
 }
 

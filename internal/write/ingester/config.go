@@ -50,8 +50,8 @@ type Config struct {
 	PackStorage PackStorage
 	// Scheduler is as in quorum.Server.
 	Scheduler *sched.Scheduler
-	// IsBusy and UsesSlices are as in replica.Config.
-	IsBusy, UsesSlices func() bool
+	// IsBusy, IsOutlier and UsesSlices are as in replica.Config.
+	IsBusy, IsOutlier, UsesSlices func() bool
 
 	Memory *memory.Manager
 	// MemoryBytes is four times the limit of the WAL queue, and bounds the default size of a flush. It follows from Memory by default.
