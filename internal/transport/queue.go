@@ -19,8 +19,9 @@ const (
 // sendQueue coalesces the frames of one connection. An idle queue holds no buffer.
 type sendQueue struct {
 	maxBytes int
-	// dataAvailable wakes the writer goroutine.
+	// dataAvailable wakes the writer goroutine at once, and lingerTimer after a Method.Linger.
 	dataAvailable wait.Signal
+	lingerTimer   *time.Timer
 
 	mutex sync.Mutex
 	// chunks come from bufferpool. All but the last are full.
@@ -33,7 +34,7 @@ type sendQueue struct {
 }
 
 func newSendQueue(maxBytes int, unsent connectionMemory) *sendQueue {
-	return &sendQueue{maxBytes: maxBytes, unsent: unsent, dataAvailable: wait.NewSignal()}
+	return &sendQueue{maxBytes: maxBytes, unsent: unsent, dataAvailable: wait.NewSignal(), lingerTimer: time.NewTimer(0)}
 }
 
 // push copies a frame into the queue even if it is full.
@@ -96,7 +97,7 @@ func (q *sendQueue) appendFrame(header frameHeader, linger time.Duration, parts 
 	if linger == 0 {
 		q.dataAvailable.Notify()
 	} else if len(q.chunks) == 0 {
-		time.AfterFunc(linger, q.dataAvailable.Notify)
+		q.lingerTimer.Reset(linger)
 	}
 	header.payloadSize = sumLengths(parts)
 	encoded := header.encode()
@@ -138,6 +139,7 @@ func (q *sendQueue) writeTo(ctx context.Context, socket *stream) error {
 	for {
 		select {
 		case <-q.dataAvailable:
+		case <-q.lingerTimer.C:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
