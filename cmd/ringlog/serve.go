@@ -121,6 +121,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.DurationVar(&config.Policy.PackAge, "pack-interval", 0, "further time for which the smallest tenants share objects (default 13h, or 0 if --publish-interval is set)")
 	flags.BoolVar(&config.AppendsPromptly, "prompt-appends", false,
 		"replicate each larger push at once, which saves about 10 ms and costs more CPU time on a busy node")
+	flags.BoolVar(&config.OmitsThirdCopy, "omit-third-copy", false,
+		"send a record to its third replica only if another fails or takes 100ms, which halves the traffic between zones")
 	flags.DurationVar(&config.CompactionInterval, "compaction-interval", compactor.DefaultCompactionInterval, "mean time between passes of compaction and retention; the other maintenance timers are multiples of it")
 	flags.DurationVar(&config.DeletionDelay, "deletion-delay", compactor.DefaultDeletionDelay, "how long replaced objects stay readable, which spares running queries a replan")
 	flags.IntVar(&config.Controller.ExpectedNodeCount, "expected-nodes", 0, "number of nodes for which a new cluster's first ring waits")

@@ -57,6 +57,10 @@ type Config struct {
 	Policy replica.Policy
 	// AppendsPromptly keeps the records of larger pushes from waiting up to 20 ms for each other on a busy node.
 	AppendsPromptly bool
+	// OmitsThirdCopy halves the bytes between zones. It is off because the loss of any two disks of a partition then loses
+	// unflushed lines more often, and because a slow replica delays pushes. Turn it on where traffic between zones is
+	// billed. See journal/decisions/third-copy-as-a-hedge.md.
+	OmitsThirdCopy bool
 	// CompactionInterval takes its default if it is 0. DeletionDelay is how long replaced objects stay in the bucket.
 	CompactionInterval, DeletionDelay time.Duration
 	// Controller applies while this node changes the ring. Zero fields take defaults.

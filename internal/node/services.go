@@ -277,6 +277,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors, Versions: s.versions, Registerer: n.registry,
 	}, s.client)
 	replicas := quorum.NewClient(s.client, s.rings)
+	replicas.OmitsThirdCopy, replicas.Zone = n.config.OmitsThirdCopy, n.config.Zone
 	replicas.IsSlow = func(node model.Peer) bool { return s.peers.GetCondition(node) >= peer.Avoided }
 	s.firstArrivals = firstarrival.New(firstarrival.Config{
 		Bucket: s.bucket, ReadRetention: s.tenants.ReadRetention, ConfirmTime: s.clock.ConfirmTime,

@@ -31,6 +31,11 @@ const (
 
 // Client writes to and reads from quorums of replicas. It is safe for concurrent use.
 type Client struct {
+	// OmitsThirdCopy sends each record to two replicas, and to the third only if one fails or is late. Zone is that of
+	// this node. Set both before the first call.
+	OmitsThirdCopy bool
+	Zone           string
+
 	// IsSlow, which may be nil, selects the nodes that a listing asks only if the others do not suffice. It is set before the first use.
 	IsSlow func(model.Peer) bool
 
@@ -179,6 +184,10 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	} else if record.IsAboveBaseline {
 		machine.laggingRank = c.excessLags.findLaggingRank(p.Replicas, c.environment.Now())
 	}
+	hedgeDelay := laggingReplicaDelay
+	if c.OmitsThirdCopy && machine.laggingRank == noRank && machine.deferredRank == noRank {
+		machine.laggingRank, hedgeDelay = c.selectOmittedRank(r, &p), thirdCopyDelay
+	}
 	replies := make(chan Reply, model.ReplicaCount)
 	for !machine.isDone {
 		for rank := machine.popRank(); rank != noRank; rank = machine.popRank() {
@@ -190,7 +199,7 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 		}
 		var timeout time.Duration
 		if machine.laggingRank != noRank {
-			timeout = laggingReplicaDelay
+			timeout = hedgeDelay
 		}
 		reply, isReceived := c.environment.Receive(ctx, replies, timeout)
 		if !isReceived && ctx.Err() == nil && machine.laggingRank != noRank {
