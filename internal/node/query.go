@@ -49,6 +49,13 @@ func (s *services) newRecentService() *recent.Service {
 	return recent.New(recent.Config{
 		Client: s.client, Peers: s.peers, Rings: s.rings, Bucket: s.bucket, DiskCache: s.diskCache, BufferBytes: s.memoryLimit / bufferDivisor,
 		Logger: s.logger,
+		// The other owners need each commit of the first, which has it before any worker, and is not a slow machine.
+		ListFurtherHolders: func(tenantID string) []model.Peer {
+			if s.divideQueryLimit(tenantID).OwnerCount == 1 {
+				return nil
+			}
+			return s.selector.ListOwners(tenantID, 1)
+		},
 	})
 }
 

@@ -36,7 +36,7 @@ type Request[Target comparable] struct {
 	MinHedgeDelay, SizeTime time.Duration
 	// IsLate, if not nil, replaces those three fields, for a call that can be compared with concurrent ones.
 	IsLate func(elapsed time.Duration) bool
-	// SkipsHedgeBudget means that IsLate itself selects only a small part of the concurrent calls.
+	// SkipsHedgeBudget means that the caller itself keeps the hedges few.
 	SkipsHedgeBudget bool
 	// IsSheddable means that a late attempt is not hedged. The call still moves on from a target that has failed.
 	IsSheddable bool

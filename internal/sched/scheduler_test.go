@@ -88,7 +88,7 @@ func TestLongScansOfABacklogLeaveMostSlotsIdle(t *testing.T) {
 	const slotCount = 8
 	runWithScheduler(t, slotCount, func(t *testing.T, scheduler *Scheduler) {
 		requests := slices.Repeat([]Request{{Class: Search, Tenant: "large", ScansBacklog: true}}, 2*slotCount)
-		shares := measureShares(t.Context(), scheduler, 10*time.Second, append(requests, Request{Class: Search, Tenant: "large"})...)
+		shares := measureShares(t.Context(), scheduler, 25*time.Second, append(requests, Request{Class: Search, Tenant: "large"})...)
 		var backlogSlots float64
 		for _, share := range shares[:len(requests)] {
 			backlogSlots += share

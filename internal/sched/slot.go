@@ -20,7 +20,7 @@ const (
 	// maxSearchTime is the time after which a slot of class Search continues as Scan.
 	maxSearchTime = 500 * time.Millisecond
 	// maxBacklogSearchTime replaces it for Request.ScansBacklog. It suffices for some seconds of a partition's records.
-	maxBacklogSearchTime = 60 * time.Millisecond
+	maxBacklogSearchTime = 150 * time.Millisecond
 	// maxPushTime is the same for class Push. It is the cost of some megabytes, and keeps bodies that are costly for their size from
 	// having that class's weight.
 	maxPushTime = 20 * time.Millisecond

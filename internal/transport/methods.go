@@ -159,7 +159,7 @@ var (
 var (
 	MethodPrefetchObjects = Method{ID: 840, Class: ClassBulk}    // prefetchRequest, none
 	MethodStoreCopy       = Method{ID: 841, Class: ClassBulk}    // catalog.Copy, whether it conflicts with the stored one
-	MethodReadCopy        = Method{ID: 842, Class: ClassBulk}    // a key, the Data of its catalog.Copy or nothing
+	MethodReadCopy        = Method{ID: 842, Class: ClassQuery}   // a key, the Data of its catalog.Copy or nothing
 	MethodAddReceipts     = Method{ID: 843, Class: ClassControl} // []model.CommitReceipt, none
 )
 

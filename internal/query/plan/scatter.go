@@ -117,17 +117,25 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 
 // runQueues calls run for the batches of each queue in order, and for the queues concurrently.
 func runQueues(ctx context.Context, queues [][]batch, run func(context.Context, batch) error) error {
+	runQueue := func(ctx context.Context, queue []batch) (err error) {
+		defer recovery.RecoverTo(&err)
+		for _, planned := range queue {
+			if err := run(ctx, planned); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if len(queues) == 1 {
+		// On a busy node, waking a goroutine takes longer than a small task.
+		return runQueue(ctx, queues[0])
+	}
 	group, ctx := recovery.NewGroup(ctx)
 	group.SetLimit(maxRunningBatches)
 	for _, queue := range queues {
 		group.Go(func() error {
 			stack.Grow()
-			for _, planned := range queue {
-				if err := run(ctx, planned); err != nil {
-					return err
-				}
-			}
-			return nil
+			return runQueue(ctx, queue)
 		})
 	}
 	return group.Wait()

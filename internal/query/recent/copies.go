@@ -24,9 +24,14 @@ const (
 )
 
 func (s *Service) listCopyHolders(tenant string) (holders []model.Peer) {
+	if s.config.ListFurtherHolders != nil {
+		holders = s.config.ListFurtherHolders(tenant)
+	}
 	if current := s.config.Rings.Current(); current != nil {
 		for _, node := range current.GetWorkers(tenant, copyCount) {
-			holders = append(holders, node.GetPeer())
+			if !slices.Contains(holders, node.GetPeer()) {
+				holders = append(holders, node.GetPeer())
+			}
 		}
 	}
 	return holders
@@ -68,7 +73,8 @@ func (s *Service) ReadCopy(ctx context.Context, tenant, key string, accept func(
 	isAccepted := false
 	_, err := peer.Call(ctx, s.holders, peer.Request[model.Peer]{
 		Targets: holders, Acceptable: peer.Slow, SkipsUnreachable: true, IsRetryable: func(error) bool { return true },
-		IsLate: func(elapsed time.Duration) bool { return elapsed >= readHedgeDelay },
+		// A node reads each version once, so a budget would allow few hedges, and they add little load.
+		SkipsHedgeBudget: true, IsLate: func(elapsed time.Duration) bool { return elapsed >= readHedgeDelay },
 	}, func(ctx context.Context, index int) (struct{}, error) {
 		data, err := transport.CallTyped[string, []byte](ctx, s.config.Client, holders[index], transport.MethodReadCopy, key)
 		mutex.Lock()

@@ -35,13 +35,15 @@ type Replicas interface {
 	GetNoticeIDs() map[model.PartitionID]model.IDSet
 }
 
-// Config configures a Service. Only DiskCache may be nil.
+// Config configures a Service. Only DiskCache and ListFurtherHolders may be nil.
 type Config struct {
 	Client    *transport.Client
 	Peers     *peer.Nodes
 	Rings     ring.Provider
 	Bucket    bucket.Bucket
 	DiskCache *diskcache.Cache
+	// ListFurtherHolders returns the nodes that keep copies of a tenant's manifest besides its workers, and are asked first.
+	ListFurtherHolders func(tenant string) []model.Peer
 	// BufferBytes bounds the memory of the objects that are being prefetched.
 	BufferBytes int64
 	Logger      *slog.Logger
