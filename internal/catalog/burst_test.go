@@ -47,7 +47,8 @@ func newBurst(t testing.TB, cacheBytes int64) *burst {
 	b := &burst{t: t, bucket: buckettest.NewMemory(), random: rand.New(rand.NewPCG(1, 2))}
 	b.owner = b.newCatalog(cacheBytes)
 	for serviceCount := 37; serviceCount <= 40; serviceCount++ {
-		rollup, object := Rollup{LabelNames: []string{"cluster", "container", "host", "namespace", "pod", "region", "service_name"}}, Object{}
+		rollup, object := Rollup{LabelNames: []string{"cluster", "container", "host", "namespace", "pod", "region",
+			"service_name"}}, Object{}
 		for index := range serviceCount {
 			rollup.Services = append(rollup.Services, fmt.Sprintf("payment-service-%02d", index))
 		}
@@ -97,12 +98,14 @@ func (b *burst) commitSlices() {
 	change := Change{IsValidated: true}
 	for index := range burstObjects {
 		allocator := transaction.NewAllocator(0)
-		object, end := allocator.NewObject(), b.getTime().Add(-time.Duration(b.random.Int64N(int64(8*time.Second)))).UnixNano()
+		object, end := allocator.NewObject(),
+			b.getTime().Add(-time.Duration(b.random.Int64N(int64(8*time.Second)))).UnixNano()
 		object.Section = model.Section{
 			Tenant: testTenant, Length: 5 << 20, IndexLength: 4 << 10, EntryCount: 21_000, RawBytes: 32 << 20,
 			TimeRange: model.TimeRange{Min: end - int64(10*time.Second), Max: end},
 		}
-		object.Size, object.SortedRun, object.CreatedAt, object.PlacementKey = 5<<20, b.random.Uint64(), b.getTime().Unix(), b.random.Uint64()
+		object.Size, object.SortedRun, object.CreatedAt, object.PlacementKey = 5<<20, b.random.Uint64(),
+			b.getTime().Unix(), b.random.Uint64()
 		object.IsDense, object.IsChecked, object.IsSpare = true, index%2 == 0, index%2 == 1
 		object.Rollup = b.rollups[b.random.IntN(len(b.rollups))]
 		key := fmt.Appendf(nil, "%0*d", 2*maxKeyBoundBytes, b.random.Uint64())
@@ -110,7 +113,8 @@ func (b *burst) commitSlices() {
 		change.Add = append(change.Add, object)
 	}
 	for partition := range model.PartitionID(burstPartitions) {
-		change.Sources = append(change.Sources, Source{Partition: partition, IDs: model.NewIDSet(model.ID{Sequence: sequence})})
+		change.Sources = append(change.Sources,
+			Source{Partition: partition, IDs: model.NewIDSet(model.ID{Sequence: sequence})})
 	}
 	obsoleteKeys, err := transaction.Commit(b.t.Context(), change)
 	require.NoError(b.t, err)

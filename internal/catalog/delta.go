@@ -55,7 +55,8 @@ func (t *unsharedTree) addPage(content *page) {
 
 // readPages replaces the selected elements of t.unread by their contents.
 func (t *unsharedTree) readPages(ctx context.Context, isSelected func(pageReference) bool) error {
-	selected := slices.DeleteFunc(slices.Clone(t.unread), func(reference pageReference) bool { return !isSelected(reference) })
+	selected := slices.DeleteFunc(slices.Clone(t.unread),
+		func(reference pageReference) bool { return !isSelected(reference) })
 	if len(selected) == 0 {
 		return nil
 	}

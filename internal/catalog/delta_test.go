@@ -25,7 +25,8 @@ func commitRandomChanges(t *testing.T, store *Store, random *rand.Rand, commitCo
 		change := Change{Remove: listed[:random.IntN(min(len(listed), 8)+1)]}
 		for range 1 + random.IntN(10) {
 			end := random.Int64N(1000)
-			change.Add = append(change.Add, uploadObject(t, transaction, model.TimeRange{Min: end - random.Int64N(50), Max: end}))
+			change.Add = append(change.Add,
+				uploadObject(t, transaction, model.TimeRange{Min: end - random.Int64N(50), Max: end}))
 		}
 		if len(change.Remove) > 0 {
 			sealed := change.Remove[0]
@@ -71,7 +72,8 @@ func TestChangesTurnAnyManifestIntoAnyOther(t *testing.T) {
 			actual[added.ID] = *added
 		}
 		if !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("the delta gives the objects %v, expected %v", slices.Collect(maps.Keys(actual)), slices.Collect(maps.Keys(expected)))
+			t.Fatalf("the delta gives the objects %v, expected %v", slices.Collect(maps.Keys(actual)),
+				slices.Collect(maps.Keys(expected)))
 		}
 	}
 }
@@ -94,7 +96,8 @@ func TestChangesOfHugeManifestNeedOnlyTheRewrittenPages(t *testing.T) {
 	delta, err := current.ListChanges(t.Context(), previous)
 	require.NoError(t, err)
 	if len(delta.Added) != defaultPageLimits.RootObjects+1 || len(delta.Removed) != 0 || requestCount.Load() != 4 {
-		t.Errorf("%d added and %d removed objects in %d requests, expected %d and 0 in 4", len(delta.Added), len(delta.Removed),
+		t.Errorf("%d added and %d removed objects in %d requests, expected %d and 0 in 4", len(delta.Added),
+			len(delta.Removed),
 			requestCount.Load(), defaultPageLimits.RootObjects+1)
 	}
 }
@@ -127,7 +130,8 @@ func TestLeavesWithEqualIDsHaveEqualObjects(t *testing.T) {
 		timeRange := model.TimeRange{Min: random.Int64N(500), Max: 500 + random.Int64N(500)}
 		var actual []Object
 		require.NoError(t, manifest.VisitLeaves(t.Context(), timeRange, func(leaf Leaf) bool {
-			if known := objectsByLeaf[leaf.ID]; leaf.ID != (ObjectID{}) && known != nil && !reflect.DeepEqual(known, leaf.Objects) {
+			if known := objectsByLeaf[leaf.ID]; leaf.ID != (ObjectID{}) && known != nil &&
+				!reflect.DeepEqual(known, leaf.Objects) {
 				t.Fatalf("leaf %v has the objects %v, and had %v", leaf.ID, leaf.Objects, known)
 			}
 			if leaf.TimeRange != GetTimeRange(leaf.Objects) || !leaf.TimeRange.Overlaps(timeRange) {

@@ -18,13 +18,16 @@ const (
 	maxSeparateEpochs = 8
 )
 
+// objectVisitor receives the objects of a listing.
+type objectVisitor = func(ObjectID, bucket.ObjectInfo) error
+
 // listTenantObjects calls visit for each stored data object or page of the tenant.
 func (s *Store) listTenantObjects(ctx context.Context, tenant string, visit func(ObjectID, bucket.ObjectInfo) error) error {
 	return s.listObjectsByPrefix(ctx, tenant, "", visit)
 }
 
 // listObjectsByPrefix is listTenantObjects for the keys whose last component starts with prefix.
-func (s *Store) listObjectsByPrefix(ctx context.Context, tenant, prefix string, visit func(ObjectID, bucket.ObjectInfo) error) error {
+func (s *Store) listObjectsByPrefix(ctx context.Context, tenant, prefix string, visit objectVisitor) error {
 	return s.bucket.List(ctx, formatTenantPrefix(tenant)+prefix, func(info bucket.ObjectInfo) error {
 		if id, isValid := parseObjectKey(tenant, info.Key); isValid {
 			return visit(id, info)
@@ -33,8 +36,8 @@ func (s *Store) listObjectsByPrefix(ctx context.Context, tenant, prefix string, 
 	})
 }
 
-// referenceSet holds the IDs to which a manifest refers, in 8 bytes each. Those are hashes with a new seed, so a collision can
-// only hide an unreferenced object from one set.
+// referenceSet holds the IDs to which a manifest refers, in 8 bytes each. Those are hashes with a new seed, so a
+// collision can only hide an unreferenced object from one set.
 type referenceSet struct {
 	seed   maphash.Seed
 	hashes []uint64
@@ -57,10 +60,11 @@ func (m *Manifest) readReferences(ctx context.Context) (referenceSet, error) {
 		}
 		pages = make([]*page, min(len(unread), maxParallelTreeReads))
 		batch := unread[len(unread)-len(pages):]
-		if err := m.store.environment.RunUntilError(ctx, len(batch), len(batch)+1, func(ctx context.Context, index int) (err error) {
+		readPage := func(ctx context.Context, index int) (err error) {
 			pages[index], err = m.store.readPage(ctx, batch[index].ID.formatKey(m.tenant, pageSuffix))
 			return err
-		}); err != nil {
+		}
+		if err := m.store.environment.RunUntilError(ctx, len(batch), maxParallelTreeReads, readPage); err != nil {
 			return set, err
 		}
 		unread = unread[:len(unread)-len(batch)]
@@ -70,7 +74,7 @@ func (m *Manifest) readReferences(ctx context.Context) (referenceSet, error) {
 }
 
 // selectUnreferenced returns a visitor of a listing that passes the objects outside s to visit.
-func (s referenceSet) selectUnreferenced(visit func(ObjectID, bucket.ObjectInfo) error) func(ObjectID, bucket.ObjectInfo) error {
+func (s referenceSet) selectUnreferenced(visit objectVisitor) objectVisitor {
 	return func(id ObjectID, info bucket.ObjectInfo) error {
 		if _, isReferenced := slices.BinarySearch(s.hashes, maphash.Comparable(s.seed, id)); isReferenced {
 			return nil
@@ -89,8 +93,8 @@ func (m *Manifest) ListUnreferenced(ctx context.Context, visit func(ObjectID, bu
 	return m.store.listTenantObjects(ctx, m.tenant, references.selectUnreferenced(visit))
 }
 
-// findBusyEpoch returns the oldest open epoch of m with an unreferenced object that is newer than previousUpload, or else the
-// current one. It lists only those epochs, which have a small part of a large tenant's objects.
+// findBusyEpoch returns the oldest open epoch of m with an unreferenced object that is newer than previousUpload, or
+// else the current one. It lists only those epochs, which have a small part of a large tenant's objects.
 func (m *Manifest) findBusyEpoch(ctx context.Context, previousUpload time.Time) (busyEpoch uint64, _ error) {
 	minEpoch, busyEpoch := m.snapshot.Value.MinEpoch, m.snapshot.Value.Epoch
 	prefixes := []string{""}
@@ -101,13 +105,14 @@ func (m *Manifest) findBusyEpoch(ctx context.Context, previousUpload time.Time) 
 		}
 	}
 	references, err := m.readReferences(ctx)
+	visit := references.selectUnreferenced(func(id ObjectID, info bucket.ObjectInfo) error {
+		if id.Epoch >= minEpoch && info.Modified.After(previousUpload) {
+			busyEpoch = min(busyEpoch, id.Epoch)
+		}
+		return nil
+	})
 	for index := 0; index < len(prefixes) && err == nil; index++ {
-		err = m.store.listObjectsByPrefix(ctx, m.tenant, prefixes[index], references.selectUnreferenced(func(id ObjectID, info bucket.ObjectInfo) error {
-			if id.Epoch >= minEpoch && info.Modified.After(previousUpload) {
-				busyEpoch = min(busyEpoch, id.Epoch)
-			}
-			return nil
-		}))
+		err = m.store.listObjectsByPrefix(ctx, m.tenant, prefixes[index], visit)
 	}
 	return busyEpoch, err
 }
@@ -139,12 +144,14 @@ func (s *Store) CollectGarbage(ctx context.Context, tenant string, mode Collecti
 	}
 	minEpoch := manifest.snapshot.Value.Epoch
 	nextEpoch := minEpoch + 1
-	if previousUpload, hasPreviousUpload := s.lastUploads.LoadAndDelete(tenant); hasPreviousUpload && mode == CollectPreviousEpochs {
+	stopListing := func(ObjectID, bucket.ObjectInfo) error { return errObjectFound }
+	previousUpload, hasPreviousUpload := s.lastUploads.LoadAndDelete(tenant)
+	if hasPreviousUpload && mode == CollectPreviousEpochs {
 		// A transaction that takes longer than two collections would otherwise never commit.
 		if minEpoch, err = manifest.findBusyEpoch(ctx, previousUpload.(time.Time)); err != nil {
 			return err
 		}
-	} else if err = manifest.ListUnreferenced(ctx, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound }); !errors.Is(err, errObjectFound) {
+	} else if err = manifest.ListUnreferenced(ctx, stopListing); !errors.Is(err, errObjectFound) {
 		return err // Most tenants have no garbage, and then need no PUT.
 	}
 	if mode == CollectAllEpochs {

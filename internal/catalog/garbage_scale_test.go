@@ -16,7 +16,8 @@ import (
 	"ringlog/internal/slowtest"
 )
 
-// These are the assumed latencies of a page of a listing, which has listedKeysPerRequest keys, and of any other request.
+// These are the assumed latencies of a page of a listing, which has listedKeysPerRequest keys, and of any other
+// request.
 const (
 	listLatency, requestLatency = 100 * time.Millisecond, 50 * time.Millisecond
 	listedKeysPerRequest        = 1000
@@ -35,15 +36,16 @@ func (b *generatedListing) List(ctx context.Context, prefix string, visit func(b
 			b.listRequestCount.Add(1)
 			time.Sleep(listLatency)
 		}
-		if err := visit(bucket.ObjectInfo{Key: ObjectID{Sequence: uint64(index)}.formatKey(testTenant, dataSuffix)}); err != nil {
+		if err := visit(bucket.ObjectInfo{Key: ObjectID{Sequence: uint64(index)}.formatKey(testTenant,
+			dataSuffix)}); err != nil {
 			return err
 		}
 	}
 	return b.Memory.List(ctx, prefix, visit)
 }
 
-// measureCollection returns the simulated time and the listing requests of a routine collection, which finds one object of a failed
-// writer. Another writer is in progress, as always with slices.
+// measureCollection returns the simulated time and the listing requests of a routine collection, which finds one object
+// of a failed writer. Another writer is in progress, as always with slices.
 func measureCollection(t *testing.T, objectCount int) (duration time.Duration, listRequestCount int64) {
 	synctest.Test(t, func(t *testing.T) {
 		listing := &generatedListing{Memory: buckettest.NewMemory()}
@@ -59,7 +61,8 @@ func measureCollection(t *testing.T, objectCount int) (duration time.Duration, l
 		}
 		next := root{Epoch: 1, MinEpoch: 1}
 		for _, children := range splitEvenly(leaves, hugeChildren) {
-			next.Tree.Children = append(next.Tree.Children, require.Value(store.putPage(t.Context(), testTenant, 0, &page{Children: children})))
+			next.Tree.Children = append(next.Tree.Children,
+				require.Value(store.putPage(t.Context(), testTenant, 0, &page{Children: children})))
 		}
 		require.Value(transaction.update(t.Context(), func(*Manifest, bool) (*root, error) { return &next, nil }))
 		listing.objectCount = objectCount
@@ -80,7 +83,8 @@ func measureCollection(t *testing.T, objectCount int) (duration time.Duration, l
 	return duration, listRequestCount
 }
 
-var collectionSizes = flag.String("collection-sizes", "100000", "numbers of objects for TestCollectionListsEachObjectOnce, separated by commas")
+var collectionSizes = flag.String("collection-sizes", "100000",
+	"numbers of objects for TestCollectionListsEachObjectOnce, separated by commas")
 
 func TestCollectionListsEachObjectOnce(t *testing.T) {
 	slowtest.SkipIfShort(t)

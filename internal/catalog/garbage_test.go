@@ -90,3 +90,22 @@ func TestExtendedTransactionOutlastsOnlyBackgroundCollections(t *testing.T) {
 		}
 	}
 }
+
+// The change only removes an object, so no closed epoch refuses it.
+func TestI7RepeatedAttemptOfACommitReusesNoCollectedPage(t *testing.T) {
+	memory := buckettest.NewMemory()
+	writer, collector := newTestStore(memory, smallPageLimits), newTestStore(memory, smallPageLimits)
+	transaction := beginTransaction(t, writer)
+	var objects []Object
+	for index := range int64(20) {
+		objects = append(objects, uploadObject(t, transaction, model.TimeRange{Min: index, Max: index}))
+	}
+	require.Value(transaction.Commit(t.Context(), Change{Add: objects}))
+	transaction = beginTransaction(t, writer)
+	interceptOnce(memory, bucket.OperationPutIf, func(apply func() error) error {
+		require.Equal(t, true, len(collectGarbage(t, collector, CollectAllEpochs)) > 0)
+		return apply()
+	})
+	require.Value(transaction.Commit(t.Context(), Change{Remove: objects[:1]}))
+	requireObjects(t, collector, objects[1:]...)
+}

@@ -99,8 +99,9 @@ type Leaf struct {
 	Objects   []Object
 }
 
-// VisitLeaves calls visit for each leaf whose time range overlaps timeRange, until it returns false. A leaf may also have
-// objects outside timeRange. It copies no object, so a caller that remembers its work by Leaf.ID pays only for changes.
+// VisitLeaves calls visit for each leaf whose time range overlaps timeRange, until it returns false. A leaf may also
+// have objects outside timeRange. It copies no object, so a caller that remembers its work by Leaf.ID pays only for
+// changes.
 func (m *Manifest) VisitLeaves(ctx context.Context, timeRange model.TimeRange, visit func(Leaf) bool) error {
 	return m.visitUnresolvedLeaves(ctx, timeRange, nil, visit)
 }

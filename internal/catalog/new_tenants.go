@@ -37,12 +37,13 @@ func (s *Store) WithNewTenants(ctx context.Context, tenants []string) context.Co
 	if len(isNew) < minSharedListingTenants {
 		return ctx
 	}
+	keysPerTenant := max(listedKeysPerTenant, s.endpointCount*listedKeysPerEndpoint)
 	for _, prefix := range []string{markerPrefix + manifestPrefix, deferredPrefix, tenantPrefix} {
 		keyCount := 0
 		if err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
 			component, _, _ := strings.Cut(strings.TrimPrefix(info.Key, prefix), "/")
 			delete(isNew, component)
-			if keyCount++; keyCount > min(len(isNew)*max(listedKeysPerTenant, s.endpointCount*listedKeysPerEndpoint), maxSharedListingKeys) {
+			if keyCount++; keyCount > min(len(isNew)*keysPerTenant, maxSharedListingKeys) {
 				return errListingTooLong
 			}
 			return nil

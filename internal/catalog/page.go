@@ -133,7 +133,8 @@ func encodePage(content *page, storedRollup []byte, reference *pageReference) ([
 }
 
 // preparePage returns the reference to a new page with content, and a function that stores that page.
-func (s *Store) preparePage(ctx context.Context, tenant string, epoch uint64, content *page) (_ pageReference, upload func() error, _ error) {
+func (s *Store) preparePage(ctx context.Context, tenant string, epoch uint64, content *page,
+) (_ pageReference, upload func() error, _ error) {
 	reference := content.summarize()
 	reference.ID = s.allocateID(epoch)
 	rollup, err := s.buildPageRollup(ctx, tenant, content)

@@ -8,9 +8,10 @@ import (
 	"unsafe"
 )
 
-// A tenant with slices replaces a leaf about once a second, and its searches list the leaves of 15 minutes. The cache evicts by
-// frequency, so it would keep the replaced leaves, which were popular, and refuse their successors. The committer, which also
-// serves the searches, therefore caches the pages that it writes, and evicts those that it has replaced.
+// A tenant with slices replaces a leaf about once a second, and its searches list the leaves of 15 minutes. The cache
+// evicts by frequency, so it would keep the replaced leaves, which were popular, and refuse their successors. The
+// committer, which also serves the searches, therefore caches the pages that it writes, and evicts those that it has
+// replaced.
 
 const (
 	// cacheEntryOverheadBytes approximates the memory of a cache entry and of the structures that hold a page.
@@ -24,7 +25,8 @@ func (p *page) estimateMemory() int {
 	isCounted := map[*byte]bool{}
 	for index := range p.Objects {
 		object := &p.Objects[index]
-		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey) + len(object.RollupDetails)
+		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey) +
+			len(object.RollupDetails)
 		if rollup := unsafe.SliceData(object.Rollup); !isCounted[rollup] {
 			size, isCounted[rollup] = size+len(object.Rollup), true
 		}
@@ -75,10 +77,11 @@ func (s *Store) evictReplacedPages(keys []string) {
 	queue, now := &s.replaced, s.environment.MonotonicNow()
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	for ; len(queue.commits) > 0 && now.Sub(queue.commits[0].time) >= replacedPageLifetime; queue.commits = queue.commits[1:] {
+	for len(queue.commits) > 0 && now.Sub(queue.commits[0].time) >= replacedPageLifetime {
 		for _, key := range queue.commits[0].keys {
 			s.pages.Invalidate(key)
 		}
+		queue.commits = queue.commits[1:]
 	}
 	if len(keys) > 0 {
 		queue.commits = append(queue.commits, replacement{slices.Clone(keys), now})

@@ -73,9 +73,11 @@ func (c Copy) CompareRoots(held []byte) (isNewer, hasConflict bool) {
 	})
 }
 
-// getCommittedRoot returns the result of this Store's last commit of slices to tenant if that is cached, or else the zero value.
+// getCommittedRoot returns the result of this Store's last commit of slices to tenant if that is cached, or else the
+// zero value.
 func (s *Store) getCommittedRoot(tenant string) rootSnapshot {
-	if cached, isCached := s.roots.GetIfPresent(formatRootCopyKey(tenant, s.getManifestEpoch())); isCached && cached.snapshot.Exists() {
+	cached, isCached := s.roots.GetIfPresent(formatRootCopyKey(tenant, s.getManifestEpoch()))
+	if isCached && cached.snapshot.Exists() {
 		return cached.snapshot
 	}
 	return rootSnapshot{}
@@ -118,7 +120,8 @@ func (m *Manifest) announceCommit(ctx context.Context, change Change, manifestEp
 	if change.IsValidated {
 		for _, pages := range change.uploaded {
 			last := pages[len(pages)-1]
-			s.cachePage(last.reference.ID.formatKey(m.tenant, pageSuffix), &page{Objects: slices.Clone(last.content.Objects), Children: last.content.Children})
+			s.cachePage(last.reference.ID.formatKey(m.tenant, pageSuffix),
+				&page{Objects: slices.Clone(last.content.Objects), Children: last.content.Children})
 		}
 		ownCopy.snapshot = m.snapshot
 		s.roots.Set(key, ownCopy)

@@ -111,7 +111,9 @@ func (o *Object) GetRollup() *Rollup {
 
 // VisitUnresolvedObjects is VisitObjects without the pages and the objects for which resolve, which may be nil, returns true.
 // No object is described by two roll-ups for which it does.
-func (m *Manifest) VisitUnresolvedObjects(ctx context.Context, timeRange model.TimeRange, resolve RollupResolver, visit func(*Object) bool) error {
+func (m *Manifest) VisitUnresolvedObjects(ctx context.Context, timeRange model.TimeRange, resolve RollupResolver,
+	visit func(*Object) bool,
+) error {
 	return m.visitUnresolvedLeaves(ctx, timeRange, resolve, func(leaf Leaf) bool {
 		for index := range leaf.Objects {
 			object := &leaf.Objects[index]
@@ -123,9 +125,11 @@ func (m *Manifest) VisitUnresolvedObjects(ctx context.Context, timeRange model.T
 	})
 }
 
-// visitUnresolvedLeaves is VisitLeaves without the pages for which resolve, which may be nil, returns true. It visits the
-// objects that their roll-ups exclude instead.
-func (m *Manifest) visitUnresolvedLeaves(ctx context.Context, timeRange model.TimeRange, resolve RollupResolver, visit func(Leaf) bool) error {
+// visitUnresolvedLeaves is VisitLeaves without the pages for which resolve, which may be nil, returns true. It visits
+// the objects that their roll-ups exclude instead.
+func (m *Manifest) visitUnresolvedLeaves(ctx context.Context, timeRange model.TimeRange, resolve RollupResolver,
+	visit func(Leaf) bool,
+) error {
 	var unread, children []pageReference
 	isStopped := false
 	visitPage := func(content *page, reference pageReference) {
@@ -146,7 +150,8 @@ func (m *Manifest) visitUnresolvedLeaves(ctx context.Context, timeRange model.Ti
 		}
 	}
 	tree := &m.snapshot.Value.Tree
-	for visitPage(tree, pageReference{TimeRange: GetTimeRange(tree.Objects)}); !isStopped && len(unread)+len(children) > 0; {
+	visitPage(tree, pageReference{TimeRange: GetTimeRange(tree.Objects)})
+	for !isStopped && len(unread)+len(children) > 0 {
 		if resolve == nil || m.usesPageCopies {
 			unread = append(unread, children...)
 		} else if err := m.store.visitRollups(ctx, m.tenant, children, visitRollup); err != nil || isStopped {

@@ -11,7 +11,8 @@ import (
 
 const (
 	contendedRootLeafCount = 8
-	// maxPendingUploads bounds the pages that an editor uploads at once. A backlog of slices changes many leaves in each commit.
+	// maxPendingUploads bounds the pages that an editor uploads at once. A backlog of slices changes many leaves in
+	// each commit.
 	maxPendingUploads = 16
 )
 
@@ -28,8 +29,8 @@ type treeEditor struct {
 	pendingUploads []func() error
 }
 
-// uploadedPages holds, by their first keys, the pages that refused attempts of one commit have uploaded. The next attempt
-// reuses those that it needs again. It then takes only as long as a small commit, so those cannot starve it.
+// uploadedPages holds, by their first keys, the pages that refused attempts of one commit have uploaded. The next
+// attempt reuses those that it needs again. It then takes only as long as a small commit, so those cannot starve it.
 type uploadedPages map[sortKey][]uploadedPage
 
 type uploadedPage struct {
@@ -63,7 +64,8 @@ func (e *treeEditor) storePage(ctx context.Context, content *page) (pageReferenc
 func (e *treeEditor) runUploads() error {
 	uploads := e.pendingUploads
 	e.pendingUploads = nil
-	return e.base.store.environment.RunTasks(len(uploads), maxPendingUploads, func(index int) error { return uploads[index]() })
+	return e.base.store.environment.RunTasks(len(uploads), maxPendingUploads,
+		func(index int) error { return uploads[index]() })
 }
 
 // editRoot returns the root page with added and without removed, which are both sorted.

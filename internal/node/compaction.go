@@ -37,7 +37,8 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 			return s.firstArrivals.DeleteExpiredObjects(ctx, tenant)
 		},
 		GetTables: func() *table.Service { return s.tables },
-		IsOwner:   s.isJobOwner, Cluster: s, ReadRecords: s.readOwnRecords, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
+		IsOwner:   s.isJobOwner, Cluster: s, ReadRecords: s.readOwnRecords, NodeID: s.identity.ID, Logger: s.logger,
+		Registerer: n.registry,
 	})
 }
 

@@ -44,7 +44,8 @@ func GetDefaultMemoryLimit(isLocalCluster bool) int64 {
 const (
 	recordIndexDivisor = 5
 	tailDivisor        = 8
-	// At 8 GiB, the catalog holds the 300,000 objects of 15 minutes of the largest burst, which each of its searches lists.
+	// At 8 GiB, the catalog holds the 300,000 objects of 15 minutes of the largest burst, which each of its searches
+	// lists.
 	catalogDivisor = 32
 )
 

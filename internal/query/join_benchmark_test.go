@@ -21,7 +21,8 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-// newSlicedTenant stores sliceCount slices of 32 MiB without a burst. Each keyRangeCount of them are sorted together, and cut by key.
+// newSlicedTenant stores sliceCount slices of 32 MiB without a burst. Each keyRangeCount of them are sorted together,
+// and cut by key.
 func newSlicedTenant(b *testing.B, sliceCount, keyRangeCount int) *incident {
 	c := &incident{load: mustSucceed(workload.New(mustSucceed(workload.GetPreset("test-scale")).Config))}
 	c.testCluster = newTestCluster(b, 3, func(config *query.Config) { config.Memory = memorytest.NewManager(b, 3<<30) })
@@ -44,14 +45,16 @@ func newSlicedTenant(b *testing.B, sliceCount, keyRangeCount int) *incident {
 	return c
 }
 
-// BenchmarkJoinedSlices runs cold searches of a million lines in each layout. A day or a month is many such sets of objects.
+// BenchmarkJoinedSlices runs cold searches of a million lines in each layout. A day or a month is many such sets of
+// objects.
 func BenchmarkJoinedSlices(b *testing.B) {
 	const sliceCount = 48
 	for _, layout := range []struct {
 		name          string
 		keyRangeCount int
 		joinBytes     int64
-	}{{"unjoined", 1, 0}, {"joins-of-64MiB", 1, 64 << 20}, {"joins-of-256MiB", 1, 256 << 20}, {"four-key-ranges", 4, 64 << 20}} {
+	}{{"unjoined", 1, 0}, {"joins-of-64MiB", 1, 64 << 20}, {"joins-of-256MiB", 1, 256 << 20},
+		{"four-key-ranges", 4, 64 << 20}} {
 		b.Run(layout.name, func(b *testing.B) {
 			c := newSlicedTenant(b, sliceCount, layout.keyRangeCount)
 			listObjects := func() []catalog.Object {
@@ -61,7 +64,8 @@ func BenchmarkJoinedSlices(b *testing.B) {
 			startTime := time.Now()
 			if layout.joinBytes > 0 {
 				for _, group := range compact.PlanJoins(listObjects(), layout.joinBytes) {
-					c.rewriteObjects(merge.Job{Operation: merge.OperationJoin, Class: sched.Compaction}, func(*catalog.Manifest) []catalog.Object { return group })
+					c.rewriteObjects(merge.Job{Operation: merge.OperationJoin, Class: sched.Compaction},
+						func(*catalog.Manifest) []catalog.Object { return group })
 				}
 			}
 			var storedBytes int64

@@ -98,7 +98,8 @@ func listStoredObjects(ctx context.Context, store bucket.Bucket) (map[Entry]bool
 
 // readStoredObject returns the content of entry from a destination, or errCorrupt.
 func readStoredObject(ctx context.Context, store bucket.Bucket, entry Entry) ([]byte, error) {
-	return readValidObject(ctx, store, entry.getStoredKey(), func(data []byte) error { return checkChecksum(data, entry.SHA256) })
+	return readValidObject(ctx, store, entry.getStoredKey(),
+		func(data []byte) error { return checkChecksum(data, entry.SHA256) })
 }
 
 func checkChecksum(data []byte, expected string) error {

@@ -13,8 +13,8 @@ import (
 	"ringlog/internal/version"
 )
 
-// An entry takes about 50 bytes of an inventory, and one PUT at most 5 GB. A large inventory therefore has its entries in
-// parts. Their keys end with their checksums, so backups that compete for a number cannot overwrite each other's.
+// An entry takes about 50 bytes of an inventory, and one PUT at most 5 GB. A large inventory therefore has its entries
+// in parts. Their keys end with their checksums, so backups that compete for a number cannot overwrite each other's.
 
 // inventoryPartFeature is Inventory.Parts.
 var inventoryPartFeature = version.Feature{Name: "inventories in parts", Version: 3}

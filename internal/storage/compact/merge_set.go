@@ -73,7 +73,8 @@ func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transac
 		return err
 	}
 	if runs[0].IsSpare {
-		hasOnlyLaterCopies := !slices.ContainsFunc(removed, func(object catalog.Object) bool { return !object.HasOnlyLaterCopies })
+		hasOnlyLaterCopies := !slices.ContainsFunc(removed,
+			func(object catalog.Object) bool { return !object.HasOnlyLaterCopies })
 		for index := range output.Objects {
 			output.Objects[index].HasOnlyLaterCopies = hasOnlyLaterCopies
 		}

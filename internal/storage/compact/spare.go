@@ -18,7 +18,8 @@ import (
 // separateSpareRuns returns the runs that are not spare, and the spare ones that need mergeSpareRuns.
 func (p *tenantCompaction) separateSpareRuns(runs []merge.SortedRun) (others, due []merge.SortedRun) {
 	for _, run := range runs {
-		// A merge can store these copies in no better way until spare objects are allowed. It then treats them like any others.
+		// A merge can store these copies in no better way until spare objects are allowed. It then treats them like any
+		// others.
 		run.HasEarlierCopies = run.HasEarlierCopies && !p.store.IsFeatureActive(catalog.SpareFeature)
 		if !run.IsSpare {
 			others = append(others, run)

@@ -22,7 +22,8 @@ func (f *fixture) newServicesRecord(entryCount int, services ...string) record {
 		runs[index].Key = model.AppendStreamKey(nil, model.Labels{{Name: model.ServiceNameLabel, Value: service}})
 		for offset := range int64(entryCount) {
 			line := fmt.Appendf(nil, "request %016x completed%1000s", f.random.Uint64(), "")
-			runs[index].Entries = append(runs[index].Entries, model.Entry{Timestamp: time.Now().UnixNano() - 1e9 + offset, Line: line})
+			runs[index].Entries = append(runs[index].Entries,
+				model.Entry{Timestamp: time.Now().UnixNano() - 1e9 + offset, Line: line})
 		}
 	}
 	return record{largeTenant, block.AppendRecord(nil, runs)}
@@ -43,7 +44,8 @@ func TestJoinCombinesSmallBlocksIntoObjectsByService(t *testing.T) {
 		joined, blockCount := f.listObjects(largeTenant), 0
 		slices.SortFunc(joined, func(a, b catalog.Object) int { return bytes.Compare(a.MinKey, b.MinKey) })
 		for index, object := range joined {
-			blockCount += len(require.Value(block.ReadBlockList(object.Section, merge.NewBucketReader(t.Context(), f.bucket, object.Key()))))
+			blockCount += len(require.Value(block.ReadBlockList(object.Section,
+				merge.NewBucketReader(t.Context(), f.bucket, object.Key()))))
 			if !object.IsJoined || !object.IsSealed || index > 0 && object.Overlaps(&joined[index-1]) {
 				t.Errorf("object %d is %+v, expected a joined one with services of its own", index, object)
 			}

@@ -66,7 +66,8 @@ func (f *fixture) countEntriesWithArrival(earliest time.Time) (count int) {
 
 func TestCompactionKeepsTheArrivalOfALateResendAndRewritesNoHolder(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for _, test := range []struct{ isUpgradePending, isForced bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+	for _, test := range []struct{ isUpgradePending, isForced bool }{{false, false}, {false, true}, {true, false},
+		{true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				runCompaction := func() {
@@ -122,7 +123,8 @@ func TestCompactionReadsEachHolderAboutOnce(t *testing.T) {
 		for range 6 {
 			resent = append(resent, f.newRecord(push{largeTenant, 300, 1, 12 * time.Second}))
 			f.sequence = max(f.sequence, model.LargeTenantSequence)
-			f.publishRecords(newAttempt(resent[len(resent)-1], time.Now()), f.newRecord(push{largeTenant, 300, 30, 12 * time.Second}))
+			f.publishRecords(newAttempt(resent[len(resent)-1], time.Now()),
+				f.newRecord(push{largeTenant, 300, 30, 12 * time.Second}))
 		}
 		holders := f.listObjects(largeTenant)
 		f.sequence, f.flusher.budget.DenseBlockBytes = 0, 128<<10
@@ -144,7 +146,8 @@ func TestCompactionKeepsAFewCopiesInsteadOfVerifyingALargeHolder(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(time.Minute)
 		f.flusher.budget.ObjectBytes = 32 << 20
-		small, large := f.newRecord(push{largeTenant, 2, 2, time.Second}), f.newRecord(push{largeTenant, 30, 2000, time.Second})
+		small, large := f.newRecord(push{largeTenant, 2, 2, time.Second}),
+			f.newRecord(push{largeTenant, 30, 2000, time.Second})
 		f.publishRecords(small, large)
 		for _, resent := range []record{large, small} {
 			requireNoError(t, f.flusher.CompactAll(t.Context(), 0))

@@ -11,10 +11,10 @@ import (
 	"ringlog/internal/model"
 )
 
-// Slices are small and span all services, so a search of a day would make requests for each. A join writes the blocks of many
-// to a few objects, sorted by service and time. It copies the large blocks. Small ones take a tenth more space, and a search
-// of them three times as long, so it encodes neighbors again as one. The blocks of a joined object overlap, so it cannot be merged.
-// A split, which is the reverse, is needed only by a rebuild or a forced compaction.
+// Slices are small and span all services, so a search of a day would make requests for each. A join writes the blocks
+// of many to a few objects, sorted by service and time. It copies the large blocks. Small ones take a tenth more space,
+// and a search of them three times as long, so it encodes neighbors again as one. The blocks of a joined object
+// overlap, so it cannot be merged. A split, which is the reverse, is needed only by a rebuild or a forced compaction.
 
 // Operation says how a Job rewrites its inputs.
 type Operation uint8
@@ -29,15 +29,18 @@ const (
 	OperationSplit
 )
 
-// getCombinedBlockBytes bounds the decoded blocks that a join encodes as one. A search of a few seconds reads all of them.
+// getCombinedBlockBytes bounds the decoded blocks that a join encodes as one. A search of a few seconds reads all of
+// them.
 func (b *Budget) getCombinedBlockBytes() int64 {
 	return int64(b.GetWriterOptions(true).BlockBytes) * 3 / 4
 }
 
-// estimateCopyMemory covers the sections of inputs, the writer's pending frames, and either the encoder or the finished object.
+// estimateCopyMemory covers the sections of inputs, the writer's pending frames, and either the encoder or the finished
+// object.
 func (b *Budget) estimateCopyMemory(inputs []Input) int64 {
 	objectBytes := min(SumInputBytes(inputs), b.JoinedObjectBytes)
-	return SumInputBytes(inputs) + objectBytes + max(objectBytes, encoderBlockCount*min(sumDecodedBytes(inputs), b.getCombinedBlockBytes()))
+	return SumInputBytes(inputs) + objectBytes +
+		max(objectBytes, encoderBlockCount*min(sumDecodedBytes(inputs), b.getCombinedBlockBytes()))
 }
 
 // copyInputs runs a join or a split as one part for each input.
@@ -172,7 +175,8 @@ func (c *blockCopier) appendBlock(ctx context.Context, ref block.Ref, fetch bloc
 	if c.writer == nil {
 		c.writer = block.NewObjectWriter(nil, c.budget.GetWriterOptions(true))
 	}
-	if err := cmp.Or(c.writer.AppendBlock(ref, fetch), c.memory.reserveLabels(c.writer.GetLabelBytes()), c.slot.Checkpoint(ctx)); err != nil {
+	if err := cmp.Or(c.writer.AppendBlock(ref, fetch), c.memory.reserveLabels(c.writer.GetLabelBytes()),
+		c.slot.Checkpoint(ctx)); err != nil {
 		return err
 	}
 	if c.writer.Size() >= c.objectBytes || c.writer.IsIndexFull() {

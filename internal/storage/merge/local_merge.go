@@ -80,16 +80,16 @@ func (m *localMerge) writeObjects(ctx context.Context, allocation mergeAllocatio
 	if m.slice != nil {
 		return m.writeSlice(ctx)
 	}
-	if len(m.probed) > 0 {
-		return m.writeWindows(ctx)
+	writeDay := m.writeProbedRuns
+	if len(m.probed) == 0 {
+		writeDay, m.buffer = m.writeSortedRun, make([]byte, 0, allocation.outputBytes)
 	}
-	m.buffer = make([]byte, 0, allocation.outputBytes)
 	days, err := m.findDays(ctx)
 	if err != nil {
 		return err
 	}
 	for _, day := range days {
-		if err := m.writeSortedRun(ctx, GetDayRange(day).Intersect(m.TimeRange)); err != nil {
+		if err := writeDay(ctx, GetDayRange(day).Intersect(m.TimeRange)); err != nil {
 			return err
 		}
 	}
@@ -113,8 +113,8 @@ func (m *localMerge) openEntries(ctx context.Context, timeRange model.TimeRange)
 	return block.Merge(sources, m.getScanOptions(timeRange)), nil
 }
 
-// openHeads returns the merged entries of the inputs in timeRange, without lines and metadata. The caller closes the result
-// unless there is an error.
+// openHeads returns the merged entries of the inputs in timeRange, without lines and metadata. The caller closes the
+// result unless there is an error.
 func (m *localMerge) openHeads(ctx context.Context, timeRange model.TimeRange) (*block.Iterator, error) {
 	sources, err := m.openInputs(ctx, timeRange)
 	if err != nil {
@@ -165,11 +165,10 @@ func (m *localMerge) findDays(ctx context.Context) ([]int64, error) {
 
 // writeSortedRun uploads the entries of timeRange as objects of bounded size.
 func (m *localMerge) writeSortedRun(ctx context.Context, timeRange model.TimeRange) error {
-	sources, err := m.openInputs(ctx, timeRange)
+	entries, err := m.openEntries(ctx, timeRange)
 	if err != nil {
 		return err
 	}
-	entries := block.Merge(sources, m.getScanOptions(timeRange))
 	defer entries.Close()
 	for hasMore := true; hasMore; {
 		if hasMore, err = m.writeObject(ctx, entries); err != nil {
@@ -203,7 +202,7 @@ func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetByt
 // writeObject uploads the next entries as one object, unless there are none.
 func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (hasMore bool, err error) {
 	options := m.budget.GetWriterOptions(m.IsDense)
-	options.HasSearchPrefix = false // Only slices are cached.
+	options.HasSearchPrefix = false // Only slices are cached with a search prefix.
 	writer := block.NewObjectWriter(m.buffer, options)
 	hasMore, err = WriteEntries(writer, entries, m.budget.ObjectBytes, func() error {
 		return cmp.Or(m.memory.reserveLabels(entries.GetKeyBytes()+writer.GetLabelBytes()), m.slot.Checkpoint(ctx))
@@ -229,7 +228,8 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	}
 	object.ID = allocated.ID
 	object.Section = info.Section
-	isCached := m.Class == sched.Publish && m.store.IsRecent(object.Section.TimeRange.Max) && m.findOwnObjectID(&object)
+	isCached := m.Class == sched.Round && object.IsDense ||
+		m.Class == sched.Publish && m.store.IsRecent(object.Section.TimeRange.Max) && m.findOwnObjectID(&object)
 	if err := DescribeBlocks(&object, block.NewBytesReader(data, 0)); err != nil {
 		return nil, err
 	}
@@ -240,5 +240,5 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	}
 	object.Size = int64(len(data))
 	m.output.Objects = append(m.output.Objects, object)
-	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: isCached || m.Class == sched.Round && object.IsDense, prefix: info.SearchPrefix})
+	return data, m.addUpload(ctx, upload{key: object.Key(), data: data, isCached: isCached, prefix: info.SearchPrefix})
 }

@@ -119,11 +119,15 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	default:
 		output, err = m.writeMerge(ctx, job, job.Transaction.NewObject)
 	}
-	runIDs := map[outputKey]uint64{}
+	type runKey struct {
+		day                       int64
+		hasEarlierCopies, isSpare bool
+	}
+	runIDs := map[runKey]uint64{}
 	createdAt := m.environment.Now().Unix()
 	for index := range output.Objects {
 		object := &output.Objects[index]
-		key := outputKey{getDayOf(object.Section.TimeRange.Min), object.HasEarlierCopies, object.IsSpare}
+		key := runKey{GetDay(object.Section.TimeRange.Min), object.HasEarlierCopies, object.IsSpare}
 		if runIDs[key] == 0 || job.Operation != OperationMerge {
 			runIDs[key] = max(m.environment.Random(), 1)
 		}

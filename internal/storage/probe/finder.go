@@ -28,14 +28,16 @@ type VisitFunc func(object *catalog.Object, stored []model.Run)
 func NewFinder(fetch block.FetchFunc) Finder {
 	blockLists := map[catalog.ObjectID][]block.Info{}
 	return func(objects []catalog.Object, runs []model.Run, visit VisitFunc) error {
-		return visitCandidateRows(blockLists, fetch, objects, newSet(runs), func(object *catalog.Object, rows *block.Rows) error {
-			return visitRows(object, rows, visit)
-		})
+		return visitCandidateRows(blockLists, fetch, objects, newSet(runs),
+			func(object *catalog.Object, rows *block.Rows) error {
+				return visitRows(object, rows, visit)
+			})
 	}
 }
 
 // visitCandidateRows calls visit for each block with a row that has the stream and the fingerprint of an entry of set.
-func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch block.FetchFunc, objects []catalog.Object, set Set,
+func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch block.FetchFunc,
+	objects []catalog.Object, set Set,
 	visit func(object *catalog.Object, rows *block.Rows) error,
 ) error {
 	for batch := range slices.Chunk(objects, objectsPerBatch) {

@@ -12,9 +12,9 @@ import (
 	"ringlog/internal/model"
 )
 
-// A Prober's batch holds lines, so it has only a few thousand entries. A block of a slice spans a quarter of all streams,
-// and a plain Finder would read it again for each batch in that range: the cost is the product of both sizes. A Lookahead
-// instead searches for the fingerprints of many batches at once, and keeps the rows that it finds.
+// A Prober's batch holds lines, so it has only a few thousand entries. A block of a slice spans a quarter of all
+// streams, and a plain Finder would read it again for each batch in that range: the cost is the product of both sizes.
+// A Lookahead instead searches for the fingerprints of many batches at once, and keeps the rows that it finds.
 
 const (
 	// fingerprintBytes is the memory of a probed entry during a search, and streamBytes that of a stream without its key.
@@ -53,9 +53,11 @@ type candidate struct {
 	object *catalog.Object
 }
 
-// NewLookahead returns a Lookahead of objects that uses about maxBytes of memory. readRun returns the runs of the calls of
-// Find, in their order, and then one without entries. It may omit their lines and metadata.
-func NewLookahead(objects []catalog.Object, fetch block.FetchFunc, readRun func() (model.Run, error), maxBytes int64) *Lookahead {
+// NewLookahead returns a Lookahead of objects that uses about maxBytes of memory. readRun returns the runs of the calls
+// of Find, in their order, and then one without entries. It may omit their lines and metadata.
+func NewLookahead(objects []catalog.Object, fetch block.FetchFunc, readRun func() (model.Run, error),
+	maxBytes int64,
+) *Lookahead {
 	return &Lookahead{
 		objects: objects, fetch: fetch, blockLists: map[catalog.ObjectID][]block.Info{}, readRun: readRun,
 		maxRowBytes: maxBytes / 2, maxUpcomingBytes: maxBytes / 2,
@@ -70,7 +72,8 @@ func (l *Lookahead) GetMemoryBytes() int64 {
 	return l.upcomingBytes + l.candidateBytes
 }
 
-// Find is a Finder. It searches all objects of l, and may pass on further entries with the streams and timestamps of runs.
+// Find is a Finder. It searches all objects of l, and may pass on further entries with the streams and timestamps of
+// runs.
 func (l *Lookahead) Find(_ []catalog.Object, runs []model.Run, visit VisitFunc) error {
 	batch := newSet(runs)
 	for !l.searched.containsSet(batch) {
@@ -85,9 +88,10 @@ func (l *Lookahead) Find(_ []catalog.Object, runs []model.Run, visit VisitFunc) 
 	}
 	for _, stream := range batch {
 		found := l.candidates[string(stream.Key)]
-		start, _ := slices.BinarySearchFunc(found, stream.Fingerprints[0].Timestamp, func(row candidate, timestamp int64) int {
-			return cmp.Compare(row.entry.Timestamp, timestamp)
-		})
+		start, _ := slices.BinarySearchFunc(found, stream.Fingerprints[0].Timestamp,
+			func(row candidate, timestamp int64) int {
+				return cmp.Compare(row.entry.Timestamp, timestamp)
+			})
 		for _, row := range found[start:] {
 			if row.entry.Timestamp > stream.getLastTimestamp() {
 				break
@@ -107,7 +111,8 @@ func (s Stream) estimateMemory() int64 {
 // readUpcoming drops the elements of l.upcoming that precede the end of last, and fills it up to its limit.
 func (l *Lookahead) readUpcoming(last Stream) error {
 	isPassed := func(stream Stream) bool {
-		return cmp.Or(bytes.Compare(stream.Key, last.Key), cmp.Compare(stream.getLastTimestamp(), last.getLastTimestamp())) < 0
+		return cmp.Or(bytes.Compare(stream.Key, last.Key),
+			cmp.Compare(stream.getLastTimestamp(), last.getLastTimestamp())) < 0
 	}
 	for len(l.upcoming) > 0 && isPassed(l.upcoming[0]) {
 		l.upcomingBytes -= l.upcoming[0].estimateMemory()
@@ -142,12 +147,13 @@ func (l *Lookahead) searchObjects(batch Set) error {
 	}
 	isLimited, set := len(streams) > len(batch), uniteStreams(streams)
 	l.searched, l.candidates, l.candidateBytes = nil, map[string][]candidate{}, 0
-	err := visitCandidateRows(l.blockLists, l.fetch, set.selectObjects(l.objects), set, func(object *catalog.Object, rows *block.Rows) error {
-		if isLimited && l.candidateBytes > l.maxRowBytes {
-			return errTooManyCandidates
-		}
-		return visitRows(object, rows, l.addCandidates)
-	})
+	err := visitCandidateRows(l.blockLists, l.fetch, set.selectObjects(l.objects), set,
+		func(object *catalog.Object, rows *block.Rows) error {
+			if isLimited && l.candidateBytes > l.maxRowBytes {
+				return errTooManyCandidates
+			}
+			return visitRows(object, rows, l.addCandidates)
+		})
 	if err != nil {
 		return err
 	}
@@ -173,7 +179,8 @@ func (l *Lookahead) addCandidates(object *catalog.Object, runs []model.Run) {
 	}
 }
 
-// uniteStreams returns the set with the fingerprints of streams, which it reorders. It modifies no list of fingerprints.
+// uniteStreams returns the set with the fingerprints of streams, which it reorders. It modifies no list of
+// fingerprints.
 func uniteStreams(streams []Stream) (set Set) {
 	slices.SortStableFunc(streams, func(a, b Stream) int { return bytes.Compare(a.Key, b.Key) })
 	for start, end := 0, 1; start < len(streams); start, end = end, end+1 {

@@ -135,7 +135,8 @@ func (p *Publisher) commitDeferred(ctx context.Context, tenant string, stored []
 			pass.failures.Add(err)
 			continue
 		}
-		sections = append(sections, &level0Section{Section: merge.Section{Key: key, Summary: summary}, partition: object.Partition, id: object.ID})
+		sections = append(sections, &level0Section{Section: merge.Section{Key: key, Summary: summary},
+			partition: object.Partition, id: object.ID})
 	}
 	if len(sections) > 0 {
 		pass.publishTenant(ctx, sections, func() {})

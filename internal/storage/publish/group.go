@@ -66,7 +66,8 @@ func groupTenants(objects []model.Level0Object, maxBytes int64) []tenantGroup {
 	return groups
 }
 
-// dropCachedData makes the next merge of sections read the bucket, and reports whether any of them was from the disk cache.
+// dropCachedData makes the next merge of sections read the bucket, and reports whether any of them was from the disk
+// cache.
 func dropCachedData(sections []*level0Section) (wasCached bool) {
 	for _, source := range sections {
 		if source.isCached {
@@ -76,9 +77,9 @@ func dropCachedData(sections []*level0Section) (wasCached bool) {
 	return wasCached
 }
 
-// prefetchGroup loads the sections of group, with one read for each object. The replica that publishes an object has usually
-// flushed it, and has it in its disk cache. prefetchGroup ignores errors: a section that is not loaded is read by its tenant's
-// merge, which reports the error.
+// prefetchGroup loads the sections of group, with one read for each object. The replica that publishes an object has
+// usually flushed it, and has it in its disk cache. prefetchGroup ignores errors: a section that is not loaded is read
+// by its tenant's merge, which reports the error.
 func (p *publication) prefetchGroup(ctx context.Context, group tenantGroup) {
 	sectionsByObject := map[string][]*level0Section{}
 	for _, sections := range group.tenants {
@@ -94,7 +95,8 @@ func (p *publication) prefetchGroup(ctx context.Context, group tenantGroup) {
 			start, end = min(start, source.Summary.Offset), max(end, source.Summary.Offset+source.Summary.Length)
 		}
 		data := make([]byte, end-start)
-		isCached := p.config.ReadCached != nil && p.config.ReadCached(block.Read{Object: sections[0].Key, Offset: start, Data: data})
+		isCached := p.config.ReadCached != nil &&
+			p.config.ReadCached(block.Read{Object: sections[0].Key, Offset: start, Data: data})
 		if isCached || p.store.Bucket().ReadRange(ctx, sections[0].Key, start, data) == nil {
 			for _, source := range sections {
 				source.Data, source.isCached = data[source.Summary.Offset-start:][:source.Summary.Length], isCached

@@ -101,7 +101,8 @@ func newInputs(sections []*level0Section) (inputs []merge.Input) {
 }
 
 // divideGroups keeps the size of each group in both of its parts, because a prefetch also reads what lies between its sections.
-// It creates the manifests of all new tenants with one set of listings. Searches of a packed one would otherwise need their own.
+// It creates the manifests of all new tenants with one set of listings. Searches of a packed one would otherwise need
+// their own.
 func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, isLeaving map[string]bool,
 ) (committed, packed []tenantGroup, _ error) {
 	var newTenants []string
@@ -110,13 +111,15 @@ func (p *publication) divideGroups(ctx context.Context, groups []tenantGroup, is
 		if err := p.environment.RunUntilError(ctx, len(isPacked), maxParallelTenants, func(ctx context.Context, index int) error {
 			sections := group.tenants[index]
 			tenant, partition := sections[0].Summary.Tenant, sections[0].partition
-			mayPack := !isLeaving[tenant] && group.size <= p.budget.GroupBytes && p.budget.FitsInPack(newInputs(sections)) && !p.mayExpireInPack(sections)
+			mayPack := !isLeaving[tenant] && group.size <= p.budget.GroupBytes && p.budget.FitsInPack(newInputs(sections)) &&
+				!p.mayExpireInPack(sections)
 			if !mayPack && p.store.HasSeenManifest(tenant) {
 				return nil
 			}
 			// A failed publication may have committed some sections, and only a commit skips those.
 			manifest, err := p.store.PeekManifest(ctx, tenant)
-			isPacked[index] = mayPack && err == nil && len(manifest.GetSourceIDs(partition).Intersect(collectSources(sections)[partition])) == 0
+			isPacked[index] = mayPack && err == nil &&
+				len(manifest.GetSourceIDs(partition).Intersect(collectSources(sections)[partition])) == 0
 			isNew[index] = err == nil && manifest.Version() == 0
 			return ctx.Err()
 		}); err != nil {

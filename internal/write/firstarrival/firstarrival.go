@@ -27,8 +27,8 @@ const (
 	// resolveTimeout is short, since a waiting push holds the memory of its body.
 	resolveTimeout       = 2 * time.Second
 	maxParallelDeletions = 16
-	// A tenant with 1,000 keyed pushes a second has 2.6 billion objects after 30 days. With 100 ms for a request, maxParallelPrefixes
-	// listings take 2.3 hours, and stay below the rate of deletions that one prefix of S3 allows.
+	// A tenant with 1,000 keyed pushes a second has 2.6 billion objects after 30 days. With 100 ms for a request,
+	// maxParallelPrefixes listings take 2.3 hours, and stay below the rate of deletions that one prefix of S3 allows.
 	maxParallelPrefixes = 32
 	maxUndividedKeys    = 20_000
 	deletionBatchSize   = 1000
@@ -94,8 +94,8 @@ func (s *Store) ResolveArrival(ctx context.Context, tenantID string, contentHash
 	return stored.Value, err
 }
 
-// DeleteExpiredObjects deletes the objects of a tenant that are older than its longest retention, as the entries of their pushes are.
-// The garbage collection of the tenant calls it, so each node has a share of that work.
+// DeleteExpiredObjects deletes the objects of a tenant that are older than its longest retention, as the entries of
+// their pushes are. The garbage collection of the tenant calls it, so each node has a share of that work.
 func (s *Store) DeleteExpiredObjects(ctx context.Context, tenantID string) error {
 	// Most tenants have no object, and then cost only the listing.
 	readCutoff := sync.OnceValues(func() (time.Time, error) {
@@ -113,20 +113,26 @@ func DeleteTenant(ctx context.Context, store bucket.Bucket, tenantID string) err
 
 var errTooManyKeys = errors.New("the prefix has too many keys for one listing")
 
-// deleteTenantObjects deletes those that were modified before the result of readCutoff, or all if that is nil. The requests of
-// one listing are sequential, so a tenant with many objects gets a listing for each first byte of their hashes.
-func deleteTenantObjects(ctx context.Context, store bucket.Bucket, tenantID string, readCutoff func() (time.Time, error)) error {
+// deleteTenantObjects deletes those that were modified before the result of readCutoff, or all if that is nil. The
+// requests of one listing are sequential, so a tenant with many objects gets a listing for each first byte of their
+// hashes.
+func deleteTenantObjects(ctx context.Context, store bucket.Bucket, tenantID string,
+	readCutoff func() (time.Time, error),
+) error {
 	prefix := formatTenantPrefix(tenantID)
 	if err := deleteObjects(ctx, store, prefix, readCutoff, maxUndividedKeys); !errors.Is(err, errTooManyKeys) {
 		return err
 	}
-	return parallel.Runner{}.RunUntilError(ctx, math.MaxUint8+1, maxParallelPrefixes, func(ctx context.Context, firstByte int) error {
-		return deleteObjects(ctx, store, fmt.Sprintf("%s%02x", prefix, firstByte), readCutoff, math.MaxInt)
-	})
+	return parallel.Runner{}.RunUntilError(ctx, math.MaxUint8+1, maxParallelPrefixes,
+		func(ctx context.Context, firstByte int) error {
+			return deleteObjects(ctx, store, fmt.Sprintf("%s%02x", prefix, firstByte), readCutoff, math.MaxInt)
+		})
 }
 
 // deleteObjects returns errTooManyKeys once it has listed maxKeys.
-func deleteObjects(ctx context.Context, store bucket.Bucket, prefix string, readCutoff func() (time.Time, error), maxKeys int) error {
+func deleteObjects(ctx context.Context, store bucket.Bucket, prefix string, readCutoff func() (time.Time, error),
+	maxKeys int,
+) error {
 	var keys []string
 	deleteBatch := func() error {
 		defer func() { keys = keys[:0] }()

@@ -154,7 +154,8 @@ func TestArrivalLastsForTheLongestRetentionInTheBucket(t *testing.T) {
 	require.NoError(t, tenant.NewRegistry(memory).UpdateOverrides(t.Context(), "acme", true, func(tenant.Overrides) (tenant.Overrides, error) {
 		return overrides, nil
 	}))
-	require.NoError(t, errors.Join(store.DeleteExpiredObjects(t.Context(), "acme"), store.DeleteExpiredObjects(t.Context(), "other")))
+	require.NoError(t, errors.Join(store.DeleteExpiredObjects(t.Context(), "acme"),
+		store.DeleteExpiredObjects(t.Context(), "other")))
 	require.Equal(t, int64(1), resolveArrival(t, store, "acme", 2))
 	require.Equal(t, int64(2), resolveArrival(t, store, "other", 2))
 }
