@@ -6,10 +6,15 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 
 1. A claim waits for every table node, and a node that is slow but answers keeps its table. Move tables off slow nodes, add standby tables, and find why one slice is rejected for four commits at the baseline.
 2. `replica.selectFlushBatch` walks the whole backlog for each message, under the partition's lock.
-3. Compacting slices reads 1,751 to 4,122 bytes a line, against 430 for rounds. Each slice spans all streams, so each part of a divided merge probably decodes a block of every slice. This blocks making them the default.
-4. Stalled slices and full disks still select level 0, whose unchecked objects make counts time out.
-5. Then delete rounds. Keep the flush turns of `replica/large_tenant.go` while nodes of cluster version 2 can exist. A run of `./test` with slices forced on ended early with a panic, and was not repeated.
-6. Joins rewrite every byte, and garbage collection is quadratic.
+3. Stalled slices and full disks still select level 0, whose unchecked objects make counts time out.
+4. Then delete rounds. Keep the flush turns of `replica/large_tenant.go` while nodes of cluster version 2 can exist. A run of `./test` with slices forced on ended early with a panic, and was not repeated.
+
+## Compaction and the catalog ([compacting slices](decisions/compacting-slices.md), [catalog](decisions/catalog-at-full-size.md))
+
+1. Tenants below 3 MiB/s are 41% of the load, and are written about five times. Give slices to smaller tenants: it also saves their flush and publication, 7% of the CPU time in the burst.
+2. No run at full size was long enough for a join, which takes about 20 µs of each sliced line, or for a tiered merge.
+3. Spare runs are merged one at a time on the owner, and each step lists 16,384 objects.
+4. The memory of a collection, 8 bytes an object, is not reserved. The arrivals of a tenant that never had a manifest are not collected.
 
 ## Read path ([gate](decisions/query-gate.md), [partition tasks](decisions/partition-tasks.md), [sketches](decisions/encoder-sketches.md))
 

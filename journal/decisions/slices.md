@@ -47,7 +47,7 @@ are uncertain by about 10%. No answer was wrong.
 Slices reduce the bucket traffic of an overload to a quarter, but not yet its CPU time. The repeated encodings after the kill and the restart are the likely cause. They also store
 7 to 8% more than rounds, which sort more lines at once. A repetition of the overload with rounds ended when a verifying query exceeded its timeout of a minute.
 
-**Compacting slices is not yet affordable.** Six nodes with 1 GiB each took 8,000 lines/s of two tenants for 60 s, and then a forced compaction. The whole run read 987 bytes per
+**Compacting slices was not affordable at first** ([the cause and the fix](compacting-slices.md)). Six nodes with 1 GiB each took 8,000 lines/s of two tenants for 60 s, and then a forced compaction. The whole run read 987 bytes per
 line with `7bdf6f3e`, 430 with rounds and spare objects, and 1,751 with slices. The compaction took 2.6, 3.2 and 14.2 CPU seconds. A run of slices for 100 s, with a pause of the
 bucket and a kill, read 4,122, and its answers were exact. The cause is not confirmed. Each slice spans all streams, so each part of a divided merge may decode a block of every slice.
 
