@@ -29,7 +29,7 @@ const (
 	// One in peersPerCongested may be congested. In a smaller cluster, the others would feel the node's share.
 	peersPerCongested = 10
 	// Below minLoadedSaturation, a node has no work to give up.
-	minLoadedSaturation = 0.1
+	minLoadedSaturation = 0.05
 )
 
 // congestion is the state of a node's own network queues.
@@ -38,7 +38,7 @@ type congestion struct {
 	// The node is busy until busyEnd, and congested until end.
 	busyEnd, end time.Time
 	backoff      wait.Backoff
-	// delay is the queueing delay with which the congestion began.
+	// delay is the round trip with which the congestion began.
 	delay time.Duration
 }
 
@@ -59,15 +59,21 @@ func (m *Monitor) updateCongestion(peers peerSummary) {
 	if isLoaded && (delay > 2*median+busyDelayMargin || m.GetStealRatio() >= busyStealRatio) {
 		c.busyEnd = now.Add(minBusyTime)
 	}
+	// Only peers with a similar or a longer delay count toward the limit, so that it never keeps the worst node ready.
+	congestedCount := 0
+	for _, peerDelay := range peers.ioDelays {
+		if isCongestedDelay(peerDelay, median) && peerDelay >= min(m.roundTrip, time.Second)/2 {
+			congestedCount++
+		}
+	}
 	isWarm := m.verdict.cause != nil || now.After(m.verdict.holdEnd)
-	if isLoaded && isWarm && isCongestedDelay(delay, median) && now.After(c.end) &&
-		peers.congestedCount < peers.normalCount/peersPerCongested {
+	if isWarm && isCongestedDelay(delay, median) && now.After(c.end) && congestedCount < peers.normalCount/peersPerCongested {
 		if now.Sub(c.end) > maxCongestedTime {
 			c.backoff.Reset()
 		}
-		c.end, c.delay = now.Add(c.backoff.Next()), delay
+		c.end, c.delay = now.Add(c.backoff.Next()), m.roundTrip
 		m.congestionCount.Add(1)
-		m.congestionCause.Store(new(fmt.Errorf("%w: its packets wait %s in queues", errOutlier, delay.Round(time.Millisecond))))
+		m.congestionCause.Store(new(fmt.Errorf("%w: its packets wait %s in queues", errOutlier, c.delay.Round(time.Millisecond))))
 	}
 	if now.Before(c.end) {
 		// The peers count this node toward the limit by its report, also after its queues have drained.

@@ -45,3 +45,13 @@ func TestCongestedNodesAreBounded(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeWhoseProbesGetNoReplyIsCongestedBeyondTheLimit(t *testing.T) {
+	runMonitors(t, 13, func(t *testing.T, c *monitorCluster) {
+		c.setMachines(machine{saturation: 0.3, speed: 1, delay: 120 * time.Millisecond}, 2)
+		time.Sleep(2 * time.Second)
+		c.setMachines(machine{saturation: 0.3, speed: 1, delay: time.Hour}, 8)
+		time.Sleep(1500 * time.Millisecond)
+		require.Equal(t, 2, c.countCongested())
+	})
+}

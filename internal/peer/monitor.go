@@ -196,11 +196,12 @@ func getLowerMedian[Value time.Duration | float64](values []Value) Value {
 	return values[(len(values)-1)/2]
 }
 
-// peerSummary describes the reachable peers with a recent report. median is over the normalCount that are no outliers.
+// peerSummary describes the reachable peers with a recent report. median and ioDelays are over the normalCount that are no outliers.
 type peerSummary struct {
-	median                      Load
-	normalCount, congestedCount int
-	outliers                    []model.Peer
+	median      Load
+	normalCount int
+	ioDelays    []time.Duration
+	outliers    []model.Peer
 }
 
 func (m *Monitor) summarizePeers() (summary peerSummary) {
@@ -221,29 +222,26 @@ func (m *Monitor) summarizePeers() (summary peerSummary) {
 	if slices.Sort(ioDelays); len(ioDelays) > 0 {
 		summary.median.IODelay = ioDelays[len(ioDelays)/2]
 	}
-	for _, delay := range ioDelays {
-		if isCongestedDelay(delay, summary.median.IODelay) {
-			summary.congestedCount++
-		}
-	}
+	summary.ioDelays = ioDelays
 	return summary
 }
 
 // probeNeighbors takes the node's round trip from the previous probes, and starts new ones.
 func (m *Monitor) probeNeighbors() {
 	table := m.config.Table
-	var roundTrips []time.Duration
+	var roundTrips, waitTimes []time.Duration
 	neighbors := m.config.ListNeighbors()
 	if m.config.GetRing != nil && m.config.GetRing() != nil {
 		m.updateZoneOutages(m.config.GetRing(), neighbors)
 	}
 	for _, neighbor := range neighbors {
 		if table.getReachability(neighbor) != Unreachable {
-			roundTrips = append(roundTrips, table.copyState(neighbor).roundTrip)
+			state := table.copyState(neighbor)
+			roundTrips, waitTimes = append(roundTrips, state.roundTrip), append(waitTimes, state.getProbeWaitTime())
 			table.startProbe(neighbor, 0)
 		}
 	}
-	m.roundTrip = getLowerMedian(roundTrips)
+	m.roundTrip = getLowerMedian(waitTimes)
 	m.load.IODelay = max(m.roundTrip, m.config.GetSyncTime())
-	table.ownRoundTrip.Store(int64(m.roundTrip))
+	table.ownRoundTrip.Store(int64(getLowerMedian(roundTrips)))
 }

@@ -37,6 +37,15 @@ func (t *Table[Target]) startProbe(target Target, minInterval time.Duration) {
 	})
 }
 
+// getProbeWaitTime is s.roundTrip, or the time for which the running probe has waited if that is longer. On the most congested nodes,
+// all probes time out.
+func (s targetState) getProbeWaitTime() time.Duration {
+	if s.isProbing {
+		return max(s.roundTrip, time.Since(s.probeTime))
+	}
+	return s.roundTrip
+}
+
 // isSilent reports whether the target of state has sent nothing since a probe that is overdue. It is then probably paused.
 func (t *Table[Target]) isSilent(state targetState, now time.Time) bool {
 	timeout := minSilenceTime + silenceRoundTrips*t.GetOwnRoundTrip()

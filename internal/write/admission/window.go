@@ -34,6 +34,8 @@ type Window struct {
 	ordinaryBytes int64
 	// tenantBytes divides heldBytes. It has no zero values.
 	tenantBytes map[string]int64
+	// countedBytes caches the sum of tenantBytes, by the limit for each element.
+	countedBytes map[int64]int64
 	// queues has no empty elements. waiterCount sums their waiters.
 	queues       map[string]*tenantQueue
 	waiterCount  int
@@ -68,7 +70,7 @@ type WindowRequest struct {
 func NewWindow(minBytes int64, targetDelay time.Duration) *Window {
 	return &Window{
 		minBytes: minBytes, targetDelay: targetDelay, limitBytes: minBytes,
-		tenantBytes: map[string]int64{}, queues: map[string]*tenantQueue{},
+		tenantBytes: map[string]int64{}, countedBytes: map[int64]int64{}, queues: map[string]*tenantQueue{},
 	}
 }
 
@@ -146,6 +148,7 @@ func (w *Window) RecordLatency(latency time.Duration) {
 // The remaining methods require w.mutex.
 
 func (w *Window) addBytes(tenant string, byteCount int64) {
+	clear(w.countedBytes)
 	w.heldBytes += byteCount
 	if !w.isOversized(max(byteCount, -byteCount)) {
 		w.ordinaryBytes += byteCount
@@ -181,9 +184,13 @@ func (w *Window) canGrant(request WindowRequest) bool {
 	if w.heldBytes < limitBytes || !w.isOversized(request.Bytes) && w.ordinaryBytes < limitBytes-shareBytes {
 		return true
 	}
-	var countedBytes int64
-	for _, byteCount := range w.tenantBytes {
-		countedBytes += min(byteCount, shareBytes)
+	// grantWaiters asks for each waiting tenant, so a sum for each would take quadratic time under the mutex.
+	countedBytes, isCached := w.countedBytes[shareBytes]
+	if !isCached {
+		for _, byteCount := range w.tenantBytes {
+			countedBytes += min(byteCount, shareBytes)
+		}
+		w.countedBytes[shareBytes] = countedBytes
 	}
 	return countedBytes < limitBytes
 }
