@@ -54,3 +54,25 @@ packets, so the target is now 200 ms, and 80 ms only while 0.3% of the node's TC
 The 37 ring versions were 12 placements. Each added one or two partitions, and only the killed node was ever down, for 3 s. So they came from the rule that replaces
 a partition whose replicas have required a third for 5 s. Near most, some node's WAL had 0 to 3 syncs a second for 10 s, and slow nodes were silent for seconds. The log did not name the
 partition, so which of the rule's two conditions held is unknown. Up to two such partitions of a large ring now get 35 s. Freezing the ring while many partitions lag was not built: never more than two were due.
+
+## The next run, and congested nodes (2a2fa324)
+
+At d6a115ef, all nodes listed the same number of outliers, peers were reported unreachable 2,600 times in 4 minutes instead of 56,000 in 8, and congestion changed no ring. At the baseline, push p99 was
+0.19 to 0.20 s once the list had formed. Nodes lost under 0.3% of their segments, so the target of 200 ms applied. Without work, machines with 60 to 75% of steal time mostly had round trips of 5 to 50 ms.
+
+The burst still got 155,000 refusals, and had a p99 of 2.9 s. They came from 27 nodes, about four at a time, whose **own** round trips took 200 to 900 ms, against a median of 13 ms. The guess that partitions
+with two outliers caused them was wrong: those explain 3%. These nodes had 10 to 35% of steal time or slower processors, and 15 to 20% of idle time, at which their tunnels no longer kept up.
+
+| Idle time of a ready node | Round trip, ms: median; 90th percentile |
+| --- | --- |
+| 12 to 16% | 44; 257 |
+| 20 to 24% | 17; 78 |
+| 28 to 32% | 9; 35 |
+| 40 to 44% | 7; 14 |
+
+A third of their slots were in use, so they were never busy, and the list of outliers was full, with up to 8 of its 25 nodes already recovered. Refusing did not relieve them: with the new connections
+of the retries, they handled 23,000 packets a second instead of 18,000.
+
+A node with a queue now gives up its slices and forwarded pushes, and then is unready for seconds, outside the list. Making it an outlier would move tables about once a second. With 12 nodes on four cores, one behind
+a link of 26 Mbit/s and 400 ms of queue, other tenants' p99 in the first 10 s of a burst was 0.22 s instead of 1.83 s, and no attempt failed instead of 16. That is one run each. A first version, which
+required some saturation, let that node return too early, and gave 1.33 s on a link of 32 Mbit/s.
