@@ -33,9 +33,12 @@ func (t *Table) endClaim(ended *claim) {
 }
 
 // endCommittedClaims is called with the objects that have entered the current root.
-func (t *Table) endCommittedClaims(committed []object) {
+func (t *Table) endCommittedClaims(committed []object, now time.Time) {
 	for index := range committed {
 		if h := t.objects[committed[index].ID]; h != nil {
+			if h.isClaimed() {
+				t.commitTimes[h.claim.sliceID] = now
+			}
 			t.endClaim(h.claim)
 			t.releaseRows(h)
 		}
@@ -142,14 +145,14 @@ func (t *Table) claimGroup(own *claim, group rowGroup, kinds []Kind) []Kind {
 	return kinds
 }
 
-// renewClaims returns those of sliceIDs that have no claim.
+// renewClaims returns those of sliceIDs that have neither a claim nor a recent commit.
 func (t *Table) renewClaims(sliceIDs []uint64, now time.Time) (unknownIDs []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, id := range sliceIDs {
 		if open := t.claims[id]; open != nil {
 			open.lastRenewal = now
-		} else {
+		} else if t.commitTimes[id].IsZero() {
 			unknownIDs = append(unknownIDs, id)
 		}
 	}

@@ -3,7 +3,8 @@
 // A Row is an entry's second, level and digest. The tenant's table nodes divide the digests by Range, and each caches
 // the rows of the checked objects back to a horizon. The cache decides three things:
 //
-//   - A claim tells the flusher of a slice which entries are copies, before it encodes them. It is only advice.
+//   - A claim tells the flusher of a slice which entries are copies, before it encodes them. It is only advice, and so
+//     are the owner's reservations of records and its choice of the table nodes.
 //   - A validation tells the tenant's owner which uploaded slices it may commit on one root of the manifest.
 //   - A count learns which of its uncommitted entries a checked object of its root, or another source, has too.
 //
@@ -19,7 +20,8 @@
 //     The horizon never moves back, because the rows before it are gone although their objects count as indexed.
 //  3. Only the rows of uploaded objects decide a validation or a count. Claims never do.
 //  4. The owner's conditional PUT replaces exactly the validated root. Checked objects therefore share no entry (I13),
-//     and each entry of a spare object is in a checked one (I14).
+//     and each entry of a spare object is in a checked one (I14). The root lists the records of a slice only with
+//     all its objects, but its checked objects may be committed earlier.
 //  5. A flusher submits the same objects again only after a verdict that they were not committed. Otherwise they could
 //     be committed, replaced by compaction, and then added again after their deletion (T2).
 //  6. A count has one root and one table for each range. The first source that sends a row counts it, and gets the same

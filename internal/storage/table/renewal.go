@@ -15,8 +15,9 @@ import (
 // restarted or moved would otherwise give those rows to other slices, and one of each pair would be encoded again.
 
 const (
-	// renewalAge is the time after which a claim is renewed. renewalTimeout keeps a silent node from delaying later renewals.
-	renewalAge, renewalTimeout = 2 * time.Second, time.Second
+	// renewalAge exceeds the life of most claims.
+	// renewalTimeout keeps a silent node from delaying later renewals.
+	renewalAge, renewalTimeout = 4 * time.Second, time.Second
 	// maxReservationAge ends the renewals of a reservation, so that a peer can take over from a flusher that is stuck.
 	maxReservationAge = 3 * time.Minute
 )
@@ -70,30 +71,26 @@ func (s *Service) renewClaims(ctx context.Context, tenant string) {
 	if len(due) == 0 {
 		return
 	}
-	ids := slices.Sorted(maps.Keys(due))
-	renewOn := func(ctx context.Context, nodes []model.NodeID) {
-		renewalContext, cancel := context.WithTimeout(ctx, renewalTimeout)
-		defer cancel()
-		// A claim that is not renewed only makes other slices encode its entries.
-		unknownIDs, _ := callTables[[]uint64](renewalContext, s, tableCall[[]uint64]{
-			tenant: tenant, nodes: nodes, method: transport.MethodRenewClaims, getRequest: func(int) *[]uint64 { return &ids },
-		})
-		_ = s.environment.RunTasks(len(ids), len(ids), func(index int) error {
-			lackingNodes := make([]model.NodeID, len(nodes))
-			for rangeIndex := range nodes {
-				if slices.Contains(unknownIDs[rangeIndex], ids[index]) {
-					lackingNodes[rangeIndex] = nodes[rangeIndex]
-				}
+	ids, nodes := slices.Sorted(maps.Keys(due)), known.Nodes
+	renewalContext, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
+	// A claim that is not renewed only makes other slices encode its entries.
+	unknownIDs, _ := callTables[[]uint64](renewalContext, s, tableCall[[]uint64]{
+		tenant: tenant, nodes: nodes, method: transport.MethodRenewClaims, getRequest: func(int) *[]uint64 { return &ids },
+	})
+	_ = s.environment.RunTasks(len(ids), len(ids), func(index int) error {
+		lackingNodes := make([]model.NodeID, len(nodes))
+		for rangeIndex := range nodes {
+			if slices.Contains(unknownIDs[rangeIndex], ids[index]) {
+				lackingNodes[rangeIndex] = nodes[rangeIndex]
 			}
-			if slices.Max(lackingNodes) != "" {
-				s.metrics.restoredClaims.Inc()
-				s.restoreClaim(ctx, tenant, due[ids[index]], lackingNodes)
-			}
-			return nil
-		})
-	}
-	s.startOnStandbys(ctx, known, func(ctx context.Context) { renewOn(ctx, known.Next) })
-	renewOn(ctx, known.Nodes)
+		}
+		if slices.Max(lackingNodes) != "" {
+			s.metrics.restoredClaims.Inc()
+			s.restoreClaim(ctx, tenant, due[ids[index]], lackingNodes)
+		}
+		return nil
+	})
 }
 
 // restoreClaim gives the claim of open to those of nodes that are not empty.

@@ -2,6 +2,7 @@ package table
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -128,12 +129,21 @@ func TestStandbyReplacesATableWithoutALoadOrASecondWrite(t *testing.T) {
 	c := newTestCluster(t, 5, nil)
 	c.standbyNodes.Store(&[]model.NodeID{"3", "4"})
 	c.publishRun(newRun(0, 500))
-	finishFirst := c.startSlowSlice(1, c.newSource(), newRun(400, 600))
-	c.waitUntil(func() bool {
-		standby := require.Value(c.nodes[4].ensureTable(tableKey{Tenant: testTenant, Range: Range{Index: 1, Count: 2}}))
-		standby.mutex.RLock()
-		defer standby.mutex.RUnlock()
-		return standby.current != nil && len(standby.current.objects) == 1 && standby.current.objects[0].isIndexed.Load() && len(standby.claims) == 1
+	standby := require.Value(c.nodes[4].ensureTable(tableKey{Tenant: testTenant, Range: Range{Index: 1, Count: 2}}))
+	waitForStandby := func(isReached func() bool) {
+		c.waitUntil(func() bool {
+			standby.mutex.RLock()
+			defer standby.mutex.RUnlock()
+			return isReached()
+		})
+	}
+	waitForStandby(func() bool {
+		return standby.current != nil && len(standby.current.objects) == 1 && standby.current.objects[0].isIndexed.Load()
+	})
+	source := c.newSource()
+	finishFirst := c.startSlowSlice(1, source, newRun(400, 600))
+	waitForStandby(func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(standby.claims)), func(open *claim) bool { return shareRecord(open.source, source) })
 	})
 	loadedCount := testutil.ToFloat64(c.nodes[4].metrics.loadedRows)
 	c.nodes[2].server.Close()

@@ -105,6 +105,8 @@ type Table struct {
 	current *root
 	claims  map[uint64]*claim
 	counts  map[uint64]*count
+	// commitTimes has the slices whose claims have ended within claimTimeout, and whose flushers may not know of the commit yet.
+	commitTimes map[uint64]time.Time
 
 	// secondsMutex guards seconds while mutex is held for reading.
 	secondsMutex sync.Mutex
@@ -119,6 +121,7 @@ func newTable(seed uint64) *Table {
 	return &Table{
 		multiplier: seed*2 ^ oddBits, horizon: math.MinInt64, objects: map[catalog.ObjectID]*holder{},
 		claims: map[uint64]*claim{}, counts: map[uint64]*count{}, seconds: map[int64]*rowSet{},
+		commitTimes: map[uint64]time.Time{},
 	}
 }
 
@@ -144,7 +147,7 @@ func (t *Table) addRoot(delta *rootDelta, now time.Time) error {
 	if !t.hasCurrentRoot(now) || named.name.Version >= t.current.name.Version {
 		t.current = named
 		t.raiseHorizon(named.name.MinSecond)
-		t.endCommittedClaims(delta.Added)
+		t.endCommittedClaims(delta.Added, now)
 	}
 	excessCount := len(t.roots) - maxRootCount
 	t.removeRoots(now, func(known *root) bool {
@@ -401,6 +404,7 @@ func (t *Table) removeExpired(now time.Time) {
 			t.endClaim(open)
 		}
 	}
+	maps.DeleteFunc(t.commitTimes, func(_ uint64, commitTime time.Time) bool { return now.Sub(commitTime) >= claimTimeout })
 	for id, running := range t.counts {
 		if now.Sub(running.startTime) >= countTimeout {
 			t.removeCount(id)
