@@ -2,9 +2,12 @@ package test
 
 import (
 	"fmt"
+	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/localcluster"
@@ -13,7 +16,8 @@ import (
 	"ringlog/internal/usage"
 )
 
-// A large tenant sends each push twice, through different nodes, while a tail follows it and a node is killed.
+// A large tenant sends each push twice, through different nodes, while a tail follows it, a label policy restricts a reader,
+// and a node is killed.
 func TestSlicesKeepEachResentLineOnceThroughACrashAndADeletion(t *testing.T) {
 	t.Parallel()
 	limits := writeTemporaryFile(t, "limits.yaml", "limits: {baseline_bytes_per_second: 1GiB}")
@@ -53,6 +57,9 @@ func TestSlicesKeepEachResentLineOnceThroughACrashAndADeletion(t *testing.T) {
 		waitUntil(t, "a slice has added a spare object", func() bool {
 			pushBatch()
 			requireAnswers(cluster.getClient(t, 2, tenant.name), tenant.allLines)
+			restricted := cluster.getClient(t, 2, tenant.name).withHeader(labelPolicyHeader, tenant.name+":"+url.PathEscape(`{app="shop"}`))
+			shopCount := strconv.Itoa(len(tenant.allLines) * 9 / 10)
+			requireEqual(t, shopCount, restricted.queryValue(`sum(count_over_time({service_name=~".+"}[1h]))`, time.Now()))
 			return countSpareSlices() > previousCount
 		})
 	}

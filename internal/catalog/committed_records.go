@@ -12,7 +12,7 @@ func (s *Store) PeekManifest(ctx context.Context, tenant string) (*Manifest, err
 	return s.ReadUnverifiedManifest(bucket.WithUnverifiedAbsence(ctx, ManifestKey(tenant)), tenant)
 }
 
-// SelectCommittedRecords returns those of the records ids that the tenant's root lists, because a round has read them.
+// SelectCommittedRecords returns those of the records ids that the tenant's root lists, because a slice has published them.
 func (s *Store) SelectCommittedRecords(ctx context.Context, tenant string, partition model.PartitionID, ids model.IDSet) (model.IDSet, error) {
 	manifest, err := s.PeekManifest(ctx, tenant)
 	if err != nil || len(ids.Intersect(manifest.GetSourceIDs(partition))) == 0 {

@@ -15,7 +15,7 @@ const (
 )
 
 // buildPageRollup returns the stored roll-up of content, or nil if it gets none. That of an interior page costs a read for
-// each child, so the pages that each round rewrites get none.
+// each child, so the pages that each commit of slices rewrites get none.
 func (s *Store) buildPageRollup(ctx context.Context, tenant string, content *page) ([]byte, error) {
 	cutoff := s.environment.Now().Add(-minUnsealedRollupAge).UnixNano()
 	if slices.ContainsFunc(content.Children, func(child pageReference) bool {

@@ -38,7 +38,7 @@ const (
 	Replica
 	// Flush is the records and the object of running flushes.
 	Flush
-	// Round is the merges of large tenants' rounds.
+	// Round is the slices of large tenants.
 	Round
 	// Publish is the merges of other publishing.
 	Publish

@@ -43,7 +43,7 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 	addGauge := func(name, help string, getValue func() float64) {
 		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
-	addGauge("ringlog_saturation_ratio", "Fraction of the CPU slots that pushes, flushes, rounds and searches have recently needed.",
+	addGauge("ringlog_saturation_ratio", "Fraction of the CPU slots that pushes, flushes, slices and searches have recently needed.",
 		monitor.GetMeanSaturation)
 	addGauge("ringlog_cpu_steal_ratio", "Fraction of the machine's demanded CPU time that its host has recently withheld.", monitor.GetStealRatio)
 	addGauge("ringlog_slow_nodes", "Nodes of the cluster that are unready because they are slow.",

@@ -17,7 +17,7 @@ import (
 )
 
 // An object that this node has built leaves its disk cache when no search has read it for this long, but a flush
-// stays until it is published. A round does that within seconds, and a file that is deleted so soon usually never reaches the disk.
+// stays until it is published. A slice does that within seconds, and a file that is deleted so soon usually never reaches the disk.
 const (
 	level0IdleTimeout = 20 * time.Second
 	partIdleTimeout   = 3 * time.Hour

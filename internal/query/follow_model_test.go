@@ -92,6 +92,8 @@ func (m *followModel) changeCluster() {
 		index := m.random.IntN(len(m.hiddenRecords))
 		m.hiddenRecords[index]()
 		m.hiddenRecords = slices.Delete(m.hiddenRecords, index, index+1)
+	case choice < 11 && m.hasSlices:
+		m.commitRecords(model.PartitionID(m.random.IntN(partitionCount)), false)
 	case choice < 13 && m.hasSlices:
 		m.publishRecords(model.PartitionID(m.random.IntN(partitionCount)))
 	case choice < 14:

@@ -21,7 +21,7 @@ import (
 )
 
 func (f *followTest) readRecords(_ context.Context, partition model.PartitionID, ids []model.ID) (replica.Fetched, error) {
-	payload, err := f.ReadRecord(partition, ids[0], nil)
+	payload, err := f.ReadRecord(partition%partitionCount, ids[0], nil)
 	return replica.Fetched{Records: []replica.FetchedRecord{{Header: replica.Header{ID: ids[0]}, Payload: payload}}}, err
 }
 
@@ -43,9 +43,9 @@ func (f *followTest) startTables() {
 	f.tables = tabletest.NewService(store, table.DefaultHorizon, f.compactor.CommitSlices)
 }
 
-// publishRecords commits the partition's records in a slice, and releases them.
-func (f *followTest) publishRecords(partition model.PartitionID) {
-	var records []*replica.Record
+// commitRecords commits the partition's records in a slice. Without listsRecords, the root does not name them, as after the early
+// commit of a slice's checked objects.
+func (f *followTest) commitRecords(partition model.PartitionID, listsRecords bool) (records []*replica.Record) {
 	for _, listed := range mustSucceed(f.List(f.t.Context(), testTenant, model.AllTime, 1<<20, nil)).Records {
 		if listed.Partition == partition {
 			records = append(records, &replica.Record{Header: replica.Header{
@@ -53,9 +53,18 @@ func (f *followTest) publishRecords(partition model.PartitionID) {
 			}})
 		}
 	}
+	if !listsRecords {
+		partition += partitionCount
+	}
 	if len(records) > 0 {
 		mustSucceed(0, f.compactor.PublishSlice(f.t.Context(), partition, records, func() {}))
 	}
+	return records
+}
+
+// publishRecords commits the partition's records, and releases them.
+func (f *followTest) publishRecords(partition model.PartitionID) {
+	records := f.commitRecords(partition, true)
 	f.withLock(func() {
 		for _, record := range records {
 			delete(f.records, quorum.RecordKey{Partition: partition, ID: record.ID})

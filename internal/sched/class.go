@@ -15,7 +15,7 @@ const (
 	HeavyPush
 	// Flush merges records into level-0 objects.
 	Flush
-	// Round is the frequent publishing of a large tenant. Each delayed round makes all searches of the tenant more costly.
+	// Round is the slices of a large tenant. Each delayed slice makes all searches of the tenant more costly.
 	Round
 	// Narrow is the work of searches for a few new lines, and the short steps of all queries, such as a listing. In class Search,
 	// it would wait behind seconds of its tenant's tasks on a full node. A slot that has computed for maxNarrowTime continues as Search.

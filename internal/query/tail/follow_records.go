@@ -104,7 +104,7 @@ func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 // maxReadRanges bounds followProgress.readRecords for one partition. Forgetting a record can only cause a replay.
 const maxReadRanges = 1024
 
-// addReadRecords adds those records of cursor that a round may publish without a level-0 object.
+// addReadRecords adds those records of cursor that a slice may publish without a level-0 object.
 func (p *followProgress) addReadRecords(cursor quorum.Cursor) {
 	previous := p.readRecords
 	p.readRecords = make(quorum.Cursor, len(cursor))

@@ -129,7 +129,7 @@ func (s *Section) loadData(ctx context.Context, store *catalog.Store) ([]block.I
 }
 
 // getReadAheadBytes returns the size of the reads of the section, in a merge that allows sharedBytes for each input. A
-// part of a round needs one short range of each section, and the frames of a dense block lie far apart.
+// few selected blocks are one short range of the section, and the frames of a dense block lie far apart.
 func (s *Section) getReadAheadBytes(sharedBytes int64) int64 {
 	if s.Blocks != nil || s.IsDense {
 		return maxReadAheadBytes

@@ -13,7 +13,7 @@ type exchangeRequest struct {
 	Summary     replica.Summary   `cbor:"3,keyasint"`
 }
 
-// FetchRequest asks for records and notices. The parts of a round send it too.
+// FetchRequest asks for records and notices.
 type FetchRequest struct {
 	Partition model.PartitionID `cbor:"1,keyasint"`
 	IDs       []model.ID        `cbor:"2,keyasint"`
