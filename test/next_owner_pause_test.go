@@ -171,7 +171,7 @@ func listWriterRounds() [][]pausedWriter {
 				"start="+formatTime(baseTime), "end="+formatTime(time.Now().Add(time.Hour))), "")
 		}},
 		{name: "rules", keyParts: []string{"rules/"}, stepCount: 6, run: uploadRules},
-		{name: "alerts", keyParts: []string{"rules/alerts/"}, stepCount: 4, run: func(c *pauseCase) []byte {
+		{name: "alerts", keyParts: []string{"rules/alerts/"}, stepCount: 3, run: func(c *pauseCase) []byte {
 			uploadRules(c)
 			select {
 			case <-c.paused:

@@ -24,6 +24,7 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 		GetLifecycle: s.tenants.GetLifecycle, RefreshSettings: s.tenants.Refresh, EnsureCurrent: s.propagation.CatchUp,
 		CheckReadiness: s.checkRulerReadiness, Query: s.runRuleQuery, RecordRulesVersion: s.tenants.RecordRulesVersion,
 		QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout), Logger: s.logger, Registerer: n.registry,
+		Versions: s.versions,
 	})
 }
 

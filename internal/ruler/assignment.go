@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
@@ -67,26 +66,25 @@ type candidacy struct {
 	examinedCount int
 	// predecessors holds the earlier candidates of each tenant for which this node is one.
 	predecessors map[string][]model.Peer
-	// others also has the later ones.
-	others map[string][]model.Peer
 }
 
 // updateCandidacy examines a tenant, which takes a hash for each node, only once for each ring.
 func (r *Ruler) updateCandidacy(c *candidacy) {
 	current, tenants := r.config.Rings.Current(), r.tenants.getTenants()
 	if c.ring != current {
-		*c = candidacy{ring: current, predecessors: map[string][]model.Peer{}, others: map[string][]model.Peer{}}
+		*c = candidacy{ring: current, predecessors: map[string][]model.Peer{}}
 	}
 	for _, tenant := range tenants[c.examinedCount:] {
 		candidates := getCandidates(current, tenant)
 		if rank := slices.IndexFunc(candidates, func(peer model.Peer) bool { return peer.ID == r.config.NodeID }); rank >= 0 {
-			c.predecessors[tenant], c.others[tenant] = candidates[:rank], slices.Concat(candidates[:rank], candidates[rank+1:])
+			c.predecessors[tenant] = candidates[:rank]
 		}
 	}
 	c.examinedCount = len(tenants)
 }
 
-// findAssignments reports, for each tenant for which this node is a candidate, whether no earlier one answers, apart from handbackDelay.
+// findAssignments reports, for each tenant for which this node is a candidate, whether no earlier one answers.
+// A failback needs the bucket, so this node keeps its tenants during an outage, and until it has committed afterwards.
 func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	if !r.canEvaluate() {
 		return nil
@@ -101,21 +99,13 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	// A ping that fails leaves the answer false.
 	_ = parallel.Runner{}.RunTasks(len(peers), maxParallelRequests, func(index int) (err error) {
 		*answers[peers[index]], err = r.askCandidate(ctx, peers[index], r.hasBucketAccessFor(true, bucketRecoveryDelay))
-		if err == nil && !*answers[peers[index]] {
-			r.declineTime.Store(new(r.config.Clock.Now()))
-		}
 		return err
 	})
-	isAssigned := map[string]bool{}
+	isAssigned, mayFailBack := map[string]bool{}, r.hasBucketAccessFor(true, bucketRecoveryDelay)
 	for tenant, earlier := range predecessors {
 		if r.isActive(tenant) {
-			isAssigned[tenant] = !slices.ContainsFunc(earlier, func(peer model.Peer) bool { return *answers[peer] })
-			if runner := (*r.runners.Load())[tenant]; runner != nil && isAssigned[tenant] {
-				runner.assignmentTime = time.Now()
-			} else if runner != nil && !r.hasBucketAccessFor(true, takeoverTimeout) {
-				elapsed := time.Since(runner.assignmentTime)
-				isAssigned[tenant] = elapsed < handbackDelay || elapsed < maxHandbackDelay && runner.hasUnsentAlerts()
-			}
+			isAssigned[tenant] = !slices.ContainsFunc(earlier, func(peer model.Peer) bool { return *answers[peer] }) ||
+				!mayFailBack && (*r.runners.Load())[tenant].ownsGroup()
 		}
 	}
 	return isAssigned

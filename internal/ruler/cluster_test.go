@@ -69,9 +69,10 @@ func (s *faultSwitch) waitUntilOff(ctx context.Context) error {
 
 // testCluster runs the rulers of the tenant acme in virtual time, with two Alertmanagers and a remote-write receiver.
 type testCluster struct {
-	t     *testing.T
-	store *buckettest.Memory
-	rings ring.Provider
+	t        *testing.T
+	store    *buckettest.Memory
+	rings    ring.Provider
+	versions *version.Gate
 	// nodes is in the order of the tenant's candidates.
 	nodes []*testNode
 	// listPods gives the series of an alerting rule. The value of a recording rule is its expression.
@@ -131,6 +132,7 @@ func runCluster(t *testing.T, listPods func(time.Time) []string, run func(*testC
 		current := ringtest.Modify(t, ringtest.NewRing(t, members), func(state *ring.State) { state.ClusterVersion = version.Supported.Max })
 		c := &testCluster{
 			t: t, store: buckettest.NewMemory(), rings: ring.NewStaticProvider(current), listPods: listPods,
+			versions:      newVersionGate(version.Supported.Max),
 			hungReceivers: map[string]*faultSwitch{"first.invalid": {}, "second.invalid": {}, "samples.invalid": {}},
 			notifications: map[string][]receivedNotification{}, samples: map[int64][]float64{},
 		}
@@ -169,9 +171,10 @@ func (n *testNode) start() {
 		}),
 		GetLimits: func(string) tenant.Limits { return tenant.Limits{} }, GetLifecycle: c.getLifecycle, CheckReadiness: func() error { return nil },
 		CanReadBucket: n.canReadBucket, EnsureCurrent: n.ensureCurrent, Query: n.runQuery, QueryTimeout: time.Minute,
+		Versions: c.versions,
 	})
 	r.httpClient.Transport, r.askCandidate, r.notifyCandidate = n, n.askCandidate, n.notifyCandidate
-	r.requestCopies = n.requestCopies
+	r.requestEpoch = n.requestEpoch
 	n.ruler.Store(r)
 	stop := startTask(c.t.Context(), func(ctx context.Context) { require.NoError(c.t, r.Run(ctx)) })
 	n.stop = func() {
@@ -300,11 +303,17 @@ func (n *testNode) notifyCandidate(ctx context.Context, peer model.Peer, tenant 
 	return errCutOff
 }
 
-func (n *testNode) requestCopies(ctx context.Context, peer model.Peer, request copyRequest) (map[string]encodedCopy, error) {
+func (n *testNode) requestEpoch(ctx context.Context, peer model.Peer, request epochRequest) (int64, error) {
 	if r := n.connect(ctx, peer); r != nil {
-		return r.serveCopies(ctx, request)
+		return r.serveEpoch(ctx, request)
 	}
-	return nil, errCutOff
+	return 0, errCutOff
+}
+
+func newVersionGate(active version.Cluster) *version.Gate {
+	gate := version.NewGate(version.Supported)
+	gate.RaiseVersion(active)
+	return gate
 }
 
 // RoundTrip drops a request to a hung receiver.
@@ -321,11 +330,11 @@ func (n *testNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if host == "samples.invalid" {
-		// The request ends with its one sample: 8 bytes of the value, a tag, and 6 bytes of the milliseconds.
-		message := require.Value(snappy.Decode(nil, body))
-		milliseconds, _ := binary.Uvarint(message[len(message)-6:])
-		value := math.Float64frombits(binary.LittleEndian.Uint64(message[len(message)-15:]))
-		c.samples[int64(milliseconds/1000)] = append(c.samples[int64(milliseconds/1000)], value)
+		for _, item := range decodeSamples(body) {
+			if !item.isMarker() {
+				c.samples[item.timestamp.Unix()] = append(c.samples[item.timestamp.Unix()], math.Float64frombits(item.valueBits))
+			}
+		}
 	} else {
 		var notifications []notification
 		require.NoError(c.t, json.Unmarshal(body, &notifications))
@@ -334,6 +343,27 @@ func (n *testNode) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+type receivedSample struct {
+	encodedLabels string
+	timestamp     time.Time
+	valueBits     uint64
+}
+
+func (s receivedSample) isMarker() bool { return s.valueBits == stalenessMarkerBits }
+
+// decodeSamples requires that each series ends with its one sample: two bytes of its header, a tag, 8 bytes of the value,
+// a tag, and 6 bytes of the milliseconds.
+func decodeSamples(body []byte) (samples []receivedSample) {
+	for request := require.Value(snappy.Decode(nil, body)); len(request) > 0; {
+		var series []byte
+		series, request = cutBytes(request[1:])
+		labels, sample := series[:len(series)-18], series[len(series)-15:]
+		milliseconds, _ := binary.Uvarint(sample[9:])
+		samples = append(samples, receivedSample{string(labels), time.UnixMilli(int64(milliseconds)).UTC(), binary.LittleEndian.Uint64(sample)})
+	}
+	return samples
 }
 
 func (c *testCluster) listNotifications(host string) []receivedNotification {
@@ -362,5 +392,5 @@ func (c *testCluster) storeGroup(group Group) {
 
 // getSchedule returns a runner that only computes the times of group.
 func getSchedule(group Group) *groupRunner {
-	return &groupRunner{group: group, groupResources: &groupResources{store: &alertStore{key: formatAlertsKey("acme", groupID{"shop", group.Name})}}}
+	return &groupRunner{group: group, groupResources: &groupResources{key: formatAlertsKey("acme", groupID{"shop", group.Name})}}
 }

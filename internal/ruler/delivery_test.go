@@ -105,17 +105,22 @@ func TestResolutionIsRepeatedUntilTheAlertHasExpired(t *testing.T) {
 	})
 }
 
-func TestResendsOfAHealthyGroupCostNoBucketRequest(t *testing.T) {
+func TestResendOfAFiringAlertCostsOneGet(t *testing.T) {
 	runCluster(t, listOnePod, func(c *testCluster) {
-		c.storeGroup(newTestGroup(0))
-		time.Sleep(time.Minute)
+		c.storeGroup(newGroupWithInterval(testInterval))
+		time.Sleep(30 * time.Second)
+		var getCount atomic.Int64
 		c.store.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
-			if strings.HasPrefix(key, alertsPrefix) {
+			if !strings.HasPrefix(key, alertsPrefix) {
+				return apply()
+			}
+			if getCount.Add(1); operation != bucket.OperationGet {
 				c.t.Errorf("unexpected request: %v %s", operation, key)
 			}
 			return apply()
 		})
 		time.Sleep(10 * time.Minute)
+		require.Equal(c.t, 10, getCount.Load())
 	})
 }
 
@@ -320,7 +325,7 @@ func TestAlertThatFiresInAnotherGroupIsNotResolved(t *testing.T) {
 			c.nodes[0].stop()
 			endAlert()
 		},
-		"handback": func(c *testCluster, endAlert func()) {
+		"failback": func(c *testCluster, endAlert func()) {
 			initial := long
 			initial.Rules = []Rule{long.Rules[0]}
 			initial.Rules[0].For = prometheusmodel.Duration(time.Minute)

@@ -26,6 +26,8 @@ const (
 	maxErrorBodyBytes = 512
 
 	// The values of the metric label operation.
+	operationLoad        = "load_outbox"
+	operationCommit      = "commit_outbox"
 	operationSendAlerts  = "send_alerts"
 	operationSendSamples = "send_samples"
 )
@@ -57,6 +59,19 @@ func (r *Ruler) getAlertmanagerURLs(tenantID string) []*url.URL {
 func (r *Ruler) getRemoteWriteURLs(tenantID string) []*url.URL {
 	urls, _ := cmp.Or(r.config.GetLimits(tenantID).RemoteWriteURLs, r.config.RemoteWriteURLs).ParseURLs() // Both are validated.
 	return urls
+}
+
+// getReceiverID identifies endpoint in the bucket. It is too short to reveal a password in the URL.
+func getReceiverID(endpoint *url.URL) string { return hashValues(endpoint.String())[:8] }
+
+// listReceiverIDs returns none while deliveries are held, so that a restored cluster queues nothing.
+func (r *Ruler) listReceiverIDs(urls []*url.URL) (ids []string) {
+	for _, endpoint := range urls {
+		if r.isDeliveryAllowed.Load() {
+			ids = append(ids, getReceiverID(endpoint))
+		}
+	}
+	return ids
 }
 
 func containsURL(urls []*url.URL, expected *url.URL) bool {

@@ -25,67 +25,83 @@ const (
 	resultLockTimeout        = time.Second
 )
 
-// maxCatchUpDelay bounds how long a group that is behind its schedule, or in its first evaluation, publishes nothing.
-const maxCatchUpDelay = 15 * time.Second
-
 var errAlertLockTimeout = errors.New("another group of the tenant is building its alerts")
 
 // evaluateGroup publishes the alerts before it evaluates a recording rule. No rule can read the result of another.
 func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Time) {
-	g.startTime = time.Now()
-	isCatchUp := evaluationTime.Before(g.getEvaluationTime(g.config.Clock.Now()))
-	if g.published.Load() != nil {
-		if missedCount := evaluationTime.Sub(g.state.time)/g.group.getInterval() - 1; missedCount > 0 {
-			g.operations.WithLabelValues("evaluate", "missed").Add(float64(missedCount) * float64(len(g.group.Rules)))
-		}
+	now := g.config.Clock.Now()
+	g.startTime, g.dueTime = time.Now(), g.getFollowingTime(now)
+	if last := g.last.Load(); g.isPublished.Load() && !last.time.IsZero() {
+		g.countMissed("evaluate", int(evaluationTime.Sub(last.time)/g.group.getInterval()-1)*len(g.group.Rules))
 	}
-	defer func() { g.unpublishedDuration += time.Since(g.startTime) }()
-	cancelPublication := g.schedulePublication(ctx)
+	mayPublish := g.isPublished.Load() || !evaluationTime.Before(g.getEvaluationTime(now))
+	defer g.schedulePublication(ctx)()
 	rules, releaseRules, err := g.borrowRules(ctx)
 	defer releaseRules()
 	g.textErr = err
 	outcomes := make([]ruleOutcome, len(rules))
-	g.evaluateAlertingRules(ctx, rules, evaluationTime, outcomes)
-	if cancelPublication(); ctx.Err() != nil {
+	steps := g.evaluateAlertingRules(ctx, rules, evaluationTime, outcomes)
+	if ctx.Err() != nil {
+		g.canceledDuration += time.Since(g.startTime)
 		return
 	}
-	// Another node may have sent later states than those of a catch-up.
-	if !isCatchUp || g.unpublishedDuration > maxCatchUpDelay {
-		g.publishState(ctx)
+	hasAlertResult := slices.ContainsFunc(outcomes, func(outcome ruleOutcome) bool { return outcome.hasResult })
+	if g.canceledDuration = 0; hasAlertResult {
+		if g.setAlerts(evaluationTime, steps...); mayPublish {
+			g.publishState(ctx)
+		}
 	}
-	if g.evaluateRecordingRules(ctx, rules, evaluationTime, outcomes); ctx.Err() != nil {
+	applyRecordings := g.evaluateRecordingRules(ctx, rules, evaluationTime, outcomes)
+	if slices.ContainsFunc(outcomes, func(outcome ruleOutcome) bool { return outcome.hasResult }) {
+		if g.updateState(applyRecordings); !hasAlertResult {
+			g.setAlerts(evaluationTime, steps...)
+		}
+		if !g.retryTime.IsZero() {
+			// The queries may have failed because this node was cut off, and replaced.
+			g.requestConfirmation()
+		}
+		g.retryTime, g.skippedTime = time.Time{}, time.Time{}
+	} else if g.updateState(func(*groupDocument) {}); status.GetCode(outcomes[0].err) == status.Unavailable {
+		g.retryTime, mayPublish = g.dueTime, true
+	} else {
+		g.retryTime, g.skippedTime = now, evaluationTime
+	}
+	if ctx.Err() != nil {
 		return
 	}
 	for _, outcome := range outcomes {
 		g.countOutcome("evaluate", outcome.err)
 	}
-	g.last.Store(&evaluation{evaluationTime, g.state.alerts, outcomes})
-	g.needsCatchUp, g.durations = true, [2]time.Duration{time.Since(g.startTime), g.durations[0]}
+	g.last.Store(&evaluation{evaluationTime, g.state.Rules, outcomes})
+	g.needsCatchUp, g.needsRepetition = true, false
+	if g.durations = [2]time.Duration{time.Since(g.startTime), g.durations[0]}; mayPublish || time.Now().After(g.publicationTime) {
+		g.publishState(ctx)
+	}
 }
 
-// evaluateAlertingRules advances state to evaluationTime, unless ctx ends. `for` counts only the time that queries have covered.
-func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, evaluationTime time.Time, outcomes []ruleOutcome) {
-	next, evaluatedSince, hasFailedQuery := groupAlerts{}, map[string]time.Time{}, false
-	// unresolved is the alerts of state, and those that have fired in a backfill.
-	backfillBudgets, unresolved := g.divideBackfillBudget(evaluationTime, true), groupAlerts{}
+// evaluateAlertingRules returns the steps by which the alerts advance to evaluationTime: those that have fired in a
+// backfill, if any have, and the result. `for` counts only the time that queries have covered.
+func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, evaluationTime time.Time,
+	outcomes []ruleOutcome,
+) (steps []groupAlerts) {
+	next, backfilled, hasBackfill := groupAlerts{}, cloneMap(g.state.Rules), false
+	backfillBudgets := g.divideBackfillBudget(evaluationTime, true)
 	if g.canceledDuration > 0 {
 		// The edit has discarded the results of all rules, so those without pending alerts could miss a whole alert.
 		maps.Copy(backfillBudgets, g.divideBackfillBudget(evaluationTime, false))
 	}
-	maps.Copy(unresolved, g.state.alerts)
 	for index, key := range g.ruleKeys {
 		rule := rules[index]
 		if rule.Alert == "" || ctx.Err() != nil {
 			continue
 		}
-		since, hasSucceeded := g.state.evaluatedSince[key]
 		unevaluatedDuration := g.getUnevaluatedDuration(evaluationTime)
 		if g.successCounts[index] < len(g.durations) {
 			// The duration of a failed query covers no time, and does not show that the group is overloaded.
-			unevaluatedDuration = max(evaluationTime.Sub(g.state.time)-g.group.getInterval(), 0)
+			unevaluatedDuration = max(evaluationTime.Sub(g.state.Time)-g.group.getInterval(), 0)
 		}
-		previous, fired := g.backfillRule(ctx, rule, index, g.state.alerts[key].delayPending(unevaluatedDuration),
-			g.state.time.Add(unevaluatedDuration), evaluationTime, backfillBudgets[index])
+		previous, fired := g.backfillRule(ctx, rule, index, g.state.Rules[key].delayPending(unevaluatedDuration),
+			g.state.Time.Add(unevaluatedDuration), evaluationTime, backfillBudgets[index])
 		alerts, outcome := g.evaluateAlertingRule(ctx, rule, previous, evaluationTime)
 		if ctx.Err() != nil {
 			break
@@ -94,32 +110,19 @@ func (g *groupRunner) evaluateAlertingRules(ctx context.Context, rules []Rule, e
 		g.ruleDurations[index] = [2]time.Duration{outcome.duration, g.ruleDurations[index][0]}
 		if outcomes[index] = outcome; outcome.err != nil && !errors.Is(outcome.err, errSeriesLimit) {
 			g.successCounts[index] = 0
-			alerts, fired = g.state.alerts[key].delayPending(evaluationTime.Sub(g.state.time)), nil
-		} else if hasSucceeded && unevaluatedDuration == 0 {
-			evaluatedSince[key] = since
-		} else {
-			evaluatedSince[key] = evaluationTime
+			alerts, fired = g.state.Rules[key].delayPending(evaluationTime.Sub(g.state.Time)), nil
 		}
 		if fired != nil {
-			unresolved[key] = fired
+			backfilled[key], hasBackfill = fired, true
 		}
-		if hasFailedQuery = hasFailedQuery || outcome.isQueryError; len(alerts) > 0 {
+		if len(alerts) > 0 {
 			next[key] = alerts
 		}
 	}
-	if ctx.Err() != nil {
-		g.canceledDuration += time.Since(g.startTime)
-		return
+	if hasBackfill {
+		return []groupAlerts{backfilled, next}
 	}
-	g.state.alerts, g.canceledDuration = unresolved, 0
-	g.setAlerts(next, evaluationTime)
-	g.state.evaluatedSince, g.state.hasFailedQuery = evaluatedSince, hasFailedQuery
-	if hasFailedQuery {
-		g.state.isUnverified, g.state.interruptionTime = true, time.Now()
-	}
-	if !hasFailedQuery || len(evaluatedSince) > 0 {
-		g.state.evaluatedTime = evaluationTime
-	}
+	return []groupAlerts{next}
 }
 
 // divideBackfillBudget divides one interval among the rules with pending alerts or, unless hasPending, those without, by their index.
@@ -128,12 +131,12 @@ func (g *groupRunner) divideBackfillBudget(evaluationTime time.Time, hasPending 
 	interval := g.group.getInterval()
 	var indexes []int
 	for index, key := range g.ruleKeys {
-		if g.state.alerts[key].hasPending() == hasPending && slices.Min(g.ruleDurations[index][:]) <= interval {
+		if g.state.Rules[key].hasPending() == hasPending && slices.Min(g.ruleDurations[index][:]) <= interval {
 			indexes = append(indexes, index)
 		}
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(g.ruleDurations[a][0], g.ruleDurations[b][0]) })
-	budgets, remainder, skippedCount := map[int]time.Duration{}, interval, max(evaluationTime.Sub(g.state.time)/interval-1, 0)
+	budgets, remainder, skippedCount := map[int]time.Duration{}, interval, max(evaluationTime.Sub(g.state.Time)/interval-1, 0)
 	for rank, index := range indexes {
 		budgets[index] = remainder / time.Duration(len(indexes)-rank)
 		remainder -= min(budgets[index], skippedCount*g.ruleDurations[index][0])
@@ -225,16 +228,16 @@ func (g *groupRunner) evaluateRule(ctx context.Context, rule Rule, evaluationTim
 	defer releaseOnce()
 	series, err := g.querySeries(queryCtx, rule, evaluationTime)
 	if err != nil {
-		// The node may be cut off, and miss announcements. That is no interruption: the query may fail on every node.
-		if g.invalidationCount.Add(1); !g.config.CanReadBucket() {
+		// The node may be cut off, and miss announcements.
+		if g.invalidateRules(); !g.config.CanReadBucket() {
 			_ = g.detectIsolation(ctx) // The rule has the error of its query.
 		}
-		return ruleOutcome{err: err, isQueryError: true}
-	}
-	if err := g.group.checkSeriesCount(len(series)); err != nil {
 		return ruleOutcome{err: err}
 	}
-	return ruleOutcome{err: apply(series, releaseOnce)}
+	if err := g.group.checkSeriesCount(len(series)); err != nil {
+		return ruleOutcome{err: err, hasResult: true}
+	}
+	return ruleOutcome{err: apply(series, releaseOnce), hasResult: true}
 }
 
 // advanceRule returns the result of advanceAlerts within the memory that the tenant's other alerts leave.

@@ -14,61 +14,47 @@ import (
 	prometheusmodel "github.com/prometheus/common/model"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/logql"
 	"ringlog/internal/require"
 	"ringlog/internal/tenant"
 )
 
 func TestTakeoverPerformsTheMissedEvaluations(t *testing.T) {
-	e := newTestEvaluator(t)
-	var seconds []int
-	e.ruler.config.Query = func(_ context.Context, _, _ string, instant time.Time) (result logql.Result, _ error) {
-		if seconds = append(seconds, instant.Second()); instant.Second() >= 20 && instant.Second() <= 22 {
-			result.Series = newNumberedSeries("", 1)
+	var startSeconds atomic.Int64
+	runCluster(t, func(instant time.Time) []string {
+		if age := instant.Unix() - startSeconds.Load(); age >= 0 && age <= 2 {
+			return []string{"a"}
 		}
-		return result, nil
-	}
-	group := Group{Interval: prometheusmodel.Duration(time.Second), Rules: []Rule{{Alert: "A", For: prometheusmodel.Duration(2 * time.Second)}}}
-	failed, successor := e.newRunnerOfGroup(e.newRunner().tenantRunner, group), e.newRunnerOfGroup(e.newRunner().tenantRunner, group)
-	failed.evaluateGroup(t.Context(), startTime.Add(20*time.Second))
-	require.NoError(t, failed.store.save(t.Context(), failed.published.Load()))
-	e.now.Store(new(startTime.Add(25 * time.Second)))
-	for range 10 {
-		successor.advance(t.Context())
-	}
-	require.Equal(t, []int{20, 21, 22, 23, 24, 25}, seconds)
-	require.NoError(t, successor.store.save(t.Context(), successor.published.Load()))
-	sender := &alertSender{groupRunner: successor, baseURL: e.ruler.getAlertmanagerURLs("acme")[0]}
-	// The receiver gets the alert as firing, and then its resolution.
-	for _, expectedEnd := range []time.Duration{25*time.Second + resendInterval, 23 * time.Second} {
-		require.Value(sender.sendAlerts(t.Context()))
-		require.Equal(t, 1, len(e.notifications))
-		require.Equal(t, []time.Duration{22 * time.Second, expectedEnd},
-			[]time.Duration{e.notifications[0].StartsAt.Sub(startTime), e.notifications[0].EndsAt.Sub(startTime)})
-	}
+		return nil
+	}, func(c *testCluster) {
+		startSeconds.Store(time.Now().Unix() + 20)
+		group := newGroupWithInterval(time.Second)
+		group.Rules[0].For = prometheusmodel.Duration(2 * time.Second)
+		c.storeGroup(group)
+		time.Sleep(20500 * time.Millisecond)
+		c.nodes[0].stop()
+		time.Sleep(maxDeliveryDelay)
+		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
+		ended := c.listNotifications("first.invalid")[1]
+		require.Equal(c.t, []int64{2, 3}, []int64{ended.StartsAt.Unix() - startSeconds.Load(), ended.EndsAt.Unix() - startSeconds.Load()})
+	})
 }
 
 func TestFailedReadAtATakeoverDoesNotResetFor(t *testing.T) {
-	e := newTestEvaluator(t)
-	require.Equal(t, "ok pending", e.evaluate(e.newRunner(), 0, "a"))
-	successor, store, runQuery := e.newRunner(), e.ruler.config.Bucket, e.ruler.config.Query
-	e.ruler.config.Bucket = unreadableBucket{store}
-	e.ruler.config.Query = func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error) {
-		e.ruler.config.Bucket = store // Only the read before the evaluation fails.
-		return runQuery(ctx, tenant, expression, instant)
-	}
-	require.Equal(t, "ok pending", e.evaluate(successor, 1, "a", "b"))
-	require.Equal(t, "ok firing 6", e.evaluate(successor, 2, "a", "b"))
-	require.Equal(t, "ok firing 7 7", e.evaluate(successor, 3, "a", "b"))
-}
-
-func TestUnchangedAlertsCostNoBucketRequest(t *testing.T) {
-	e := newTestEvaluator(t)
-	runner := e.newRunner()
-	e.evaluateUntilFiring(runner)
-	e.ruler.config.Bucket = unreadableBucket{}
-	require.Equal(t, "ok firing 7", e.evaluate(runner, 3, "a"))
-	require.Equal(t, false, runner.store.isUnreachable.Load())
+	runCluster(t, listOnePod, func(c *testCluster) {
+		group := newGroupWithInterval(testInterval)
+		group.Rules[0].For = prometheusmodel.Duration(2 * time.Minute)
+		link := &degradedBucket{Bucket: c.store, errorRate: 1}
+		c.nodes[1].stop()
+		c.nodes[1].Bucket = link
+		c.nodes[1].start()
+		c.nodes[2].stop()
+		require.NoError(c.t, c.nodes[0].ruler.Load().setGroup(c.t.Context(), "acme", "shop", group))
+		time.Sleep(time.Minute)
+		link.endTime.Store(new(time.Now().Add(takeoverTimeout)))
+		c.nodes[0].stop()
+		time.Sleep(time.Minute + testInterval)
+		c.requireUnexpiredAlert("a")
+	})
 }
 
 func TestUnchangedPendingAlertsAreStoredOncePerSaveInterval(t *testing.T) {
@@ -86,8 +72,7 @@ func TestUnchangedPendingAlertsAreStoredOncePerSaveInterval(t *testing.T) {
 			return apply()
 		})
 		time.Sleep(12 * pendingSaveInterval)
-		// Each save is a GET and a PUT.
-		require.Equal(c.t, 2*12, requestCount.Load())
+		require.Equal(c.t, 12, requestCount.Load())
 	})
 }
 
@@ -170,7 +155,7 @@ func TestAlertsAreResentDuringTheFirstEvaluationOfARunner(t *testing.T) {
 func TestCorruptAlertsAreReplaced(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
-	require.Equal(t, nil, e.ruler.config.Bucket.Put(t.Context(), runner.store.key, []byte("corrupt")))
+	require.Equal(t, nil, e.ruler.config.Bucket.Put(t.Context(), runner.key, []byte("corrupt")))
 	e.evaluateUntilFiring(runner)
 	require.Equal(t, "ok firing 7", e.evaluate(e.newRunner(), 3, "a"))
 }
@@ -197,7 +182,11 @@ func TestPausedEvaluationDoesNotResetFor(t *testing.T) {
 	e.evaluate(paused, 0)
 	e.evaluate(successor, 2, "b")
 	e.evaluate(successor, 3, "b")
-	e.evaluate(paused, 1, "a")
+	e.pods = []string{"a"}
+	e.now.Store(new(getMinuteTime(1)))
+	paused.advance(t.Context())
+	_, err := paused.commitOutbox(t.Context())
+	require.Equal(t, true, errors.Is(err, errNotEvaluating))
 	require.Equal(t, "ok firing 8", e.evaluate(e.newRunner(), 4, "b"))
 	require.Equal(t, "ok firing 9", e.evaluate(paused, 5, "b"))
 }
@@ -210,46 +199,8 @@ func TestEvaluatorWithFailedQueriesSendsNoAlertThatItsSuccessorHasResolved(t *te
 	require.Equal(t, "err firing 7", e.evaluate(isolated, 3))
 	e.queryErr = nil
 	require.Equal(t, "err inactive 3", e.evaluate(successor, 3, "b", "c", "d"))
-	state, err := (&alertSender{groupRunner: isolated}).getConfirmedState(t.Context())
-	require.Equal(t, []any{true, nil}, []any{state == nil, err})
-}
-
-func TestEvaluationWithOutdatedRulesDoesNotReplaceTheStoredAlerts(t *testing.T) {
-	e := newTestEvaluator(t)
-	group := require.Value(parseTestGroup(exampleGroup))
-	group.Rules[0].Alert = "Previous"
-	outdated, successor := e.newRunnerOfGroup(e.newRunner().tenantRunner, group), e.newRunner()
-	e.evaluate(successor, 0, "a")
-	e.evaluate(successor, 1, "a")
-	e.now.Store(new(getMinuteTime(2)))
-	outdated.advance(t.Context())
-	// The requested read finds the edit, and stops the runner.
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	require.Equal(t, 1, len(outdated.reloadSignal))
-	<-outdated.reloadSignal
-	outdated.nextRead.Store(new(make(chan struct{})))
-	go func() {
-		<-outdated.reloadSignal
-		cancel()
-	}()
-	_, err := outdated.saveAlerts(ctx)
-	require.Equal(t, true, errors.Is(err, context.Canceled))
-	require.Equal(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
-}
-
-func TestEvaluatorWithOutdatedRulesReadsThemBeforeItEvaluates(t *testing.T) {
-	e := newTestEvaluator(t)
-	group := require.Value(parseTestGroup(exampleGroup))
-	group.Rules[0].Alert = "Previous"
-	outdated := e.newRunnerOfGroup(e.newRunner().tenantRunner, group)
-	e.evaluate(e.newRunner(), 0, "a")
-	outdated.loadAlerts(t.Context())
-	require.Equal(t, 1, len(outdated.reloadSignal))
-	edited := e.newRunner()
-	edited.groupResources = outdated.groupResources
-	e.evaluate(edited, 1, "a")
-	require.Equal(t, "ok firing 6", e.evaluate(edited, 2, "a"))
+	e.queryErr = context.DeadlineExceeded
+	require.Equal(t, "err inactive 3", e.evaluate(isolated, 4))
 }
 
 func TestNodeWithoutTheBucketHandsOverToOneWithIt(t *testing.T) {
@@ -263,7 +214,7 @@ func TestNodeWithoutTheBucketHandsOverToOneWithIt(t *testing.T) {
 	for index, expected := range []string{"ok firing 7", "ok firing"} {
 		canCallerReadBucket := index == 1
 		canEvaluate, err := e.ruler.serveCanEvaluate(t.Context(), canCallerReadBucket)
-		require.Equal(t, []any{!canCallerReadBucket, nil}, []any{canEvaluate, err})
+		require.Equal(t, []bool{!canCallerReadBucket, !canCallerReadBucket}, []bool{canEvaluate, err == nil})
 		require.Equal(t, expected, e.evaluate(runner, 3+index, "a"))
 	}
 }

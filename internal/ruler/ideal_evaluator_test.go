@@ -74,23 +74,12 @@ func TestThreeRulersAgreeWithAnIdealEvaluator(t *testing.T) {
 	compareWithIdealEvaluator(t, 40, (*testCluster).runRandomFaults)
 }
 
-// Depending on the order of goroutines, this seed and pod show the known issue of TestReturningEvaluatorResolvesNoAlertThatNoNodeHasSent.
-const earlyResolutionSeed, earlyResolutionPod = 89, "5"
-
-// In the further seeds, two evaluators have the same unsent alert.
-func TestThreeRulersAgreeWithAnIdealEvaluatorInOutagesOfTheBucket(t *testing.T) {
-	compareWithIdealEvaluator(t, 20, (*testCluster).runRandomFaultsInOutages, earlyResolutionSeed, 359)
-}
-
 func TestThreeRulersAgreeWithAnIdealEvaluatorWhileTheBucketIsSlow(t *testing.T) {
 	compareWithIdealEvaluator(t, 12, (*testCluster).runRandomLatencies)
 }
 
-func compareWithIdealEvaluator(t *testing.T, seedCount uint64, runFaults func(*testCluster, *rand.Rand) (editTimes []time.Time), seeds ...uint64) {
+func compareWithIdealEvaluator(t *testing.T, seedCount uint64, runFaults func(*testCluster, *rand.Rand) (editTimes []time.Time)) {
 	for seed := range seedCount {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			var condition atomic.Pointer[podCondition]
@@ -104,7 +93,7 @@ func compareWithIdealEvaluator(t *testing.T, seedCount uint64, runFaults func(*t
 				endTime := time.Now()
 				time.Sleep(time.Minute)
 				for pod := range condition.Load().isPresent {
-					c.checkNotifications(condition.Load(), pod, endTime, seed == earlyResolutionSeed && pod == earlyResolutionPod)
+					c.checkNotifications(condition.Load(), pod, endTime)
 				}
 				c.checkSamples(condition.Load().startTime, endTime, editTimes)
 			})
@@ -144,40 +133,6 @@ func (c *testCluster) runRandomFaults(random *rand.Rand) (editTimes []time.Time)
 	return editTimes
 }
 
-// runRandomFaultsInOutages is runRandomFaults for faults of the evaluator that begin while no node can read the bucket.
-func (c *testCluster) runRandomFaultsInOutages(random *rand.Rand) (editTimes []time.Time) {
-	sleepRandomly := func(maxSeconds int) { time.Sleep(time.Duration(1+random.IntN(1000*maxSeconds)) * time.Millisecond) }
-	faults := c.listFaults(c.nodes[0])
-	setFault := func(name string, isOn bool) {
-		c.t.Logf("%s: %s is %t", time.Now().Format(time.StampMilli), name, isOn)
-		faults[name](isOn)
-	}
-	for range 6 {
-		c.storeGroup(newTestGroup(len(editTimes)))
-		editTimes = append(editTimes, time.Now())
-		time.Sleep(20 * time.Second)
-		sleepRandomly(20)
-		setFault("outage of the bucket", true)
-		sleepRandomly(40)
-		name := []string{"crash", "pause", "loss of the peers"}[random.IntN(3)]
-		setFault(name, true)
-		if name == "loss of the peers" {
-			time.Sleep(2 * takeoverTimeout)
-		}
-		sleepRandomly([]int{5, 20, 60}[random.IntN(3)])
-		order := []string{name, "outage of the bucket"}
-		if random.IntN(2) == 0 {
-			slices.Reverse(order)
-		}
-		for _, name := range order {
-			setFault(name, false)
-			sleepRandomly(40)
-		}
-		time.Sleep(20 * time.Second)
-	}
-	return editTimes
-}
-
 // runRandomLatencies is runRandomFaults for a slow bucket, and a group with a rule whose query always fails.
 func (c *testCluster) runRandomLatencies(random *rand.Rand) (editTimes []time.Time) {
 	for range 6 {
@@ -195,9 +150,8 @@ func (c *testCluster) runRandomLatencies(random *rand.Rand) (editTimes []time.Ti
 	return editTimes
 }
 
-// checkNotifications compares what the Alertmanager without faults has received with the ideal evaluator. With allowsEarlyResolution, the
-// first notification of an alert may be its resolution.
-func (c *testCluster) checkNotifications(condition *podCondition, pod string, endTime time.Time, allowsEarlyResolution bool) {
+// checkNotifications compares what the Alertmanager without faults has received with the ideal evaluator.
+func (c *testCluster) checkNotifications(condition *podCondition, pod string, endTime time.Time) {
 	received := slices.DeleteFunc(c.listNotifications("first.invalid"), func(item receivedNotification) bool { return item.Labels["pod"] != pod })
 	var resolutionTime, latestStartTime time.Time
 	for _, item := range received {
@@ -210,8 +164,8 @@ func (c *testCluster) checkNotifications(condition *podCondition, pod string, en
 			c.t.Fatalf("pod %s fires again after its resolution at %s: %+v", pod, resolutionTime, item)
 		case item.isFiring():
 			latestStartTime = item.StartsAt
-		case allowsEarlyResolution && item.StartsAt.After(latestStartTime):
-			resolutionTime = slices.MaxFunc([]time.Time{resolutionTime, item.StartsAt}, time.Time.Compare)
+		case item.StartsAt.After(latestStartTime):
+			c.t.Fatalf("the first notification of pod %s is its resolution: %+v", pod, item)
 		case item.EndsAt.After(resolutionTime):
 			resolutionTime = item.EndsAt
 		}

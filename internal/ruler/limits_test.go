@@ -3,9 +3,6 @@ package ruler
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,7 +20,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/require"
 	"ringlog/internal/sched"
-	"ringlog/internal/tenant"
 )
 
 func newNumberedSeries(prefix string, count int) (series []logql.Series) {
@@ -53,7 +49,8 @@ func TestAlertsOfATenantStayWithinTheLimit(t *testing.T) {
 			var runners []*groupRunner
 			for index := range groupCount {
 				group := Group{Name: strconv.Itoa(index), Rules: []Rule{{Alert: "A", KeepFiringFor: prometheusmodel.Duration(time.Hour)}}}
-				runners = append(runners, e.newRunnerOfGroup(tenant, group))
+				runners = append(runners, newPassiveRunner(tenant, group))
+				require.NoError(t, runners[index].loadOutbox(t.Context()))
 			}
 			for minute := range 5 {
 				queries.Add(groupCount)
@@ -100,22 +97,14 @@ func TestAlertsOfAllTenantsShareAQuota(t *testing.T) {
 func TestWriteRequestsAreBoundedByBytes(t *testing.T) {
 	const seriesCount = 100
 	rule := Rule{Record: "recorded_name", Labels: map[string]string{"long": strings.Repeat("x", maxTextBytes)}}
-	receivedCount := 0
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body) // A truncated body fails to decode.
-		message, err := snappy.Decode(nil, body)
-		if err != nil || len(message) > writeRequestBytes+2*maxTextBytes {
-			t.Errorf("request of %d bytes: %v", len(message), err)
-		}
-		receivedCount += strings.Count(string(message), rule.Record)
-	}))
-	defer server.Close()
 	runner := newTestEvaluator(t).newRunner()
-	runner.config.RemoteWriteURLs, runner.config.Query = tenant.URLList(server.URL), newConstantQuery(seriesCount)
-	runner.startTime, runner.group.Limit = time.Now(), 0
-	outcome, _ := runner.evaluateRecordingRule(t.Context(), rule, startTime, new(atomic.Int64))
-	require.Equal(t, nil, outcome.err)
-	runner.workers.tasks.Wait()
+	runner.config.RemoteWriteURLs = "http://samples.invalid"
+	receivedCount := 0
+	for _, body := range require.Value(runner.encodeSamples(t.Context(), rule, newNumberedSeries("", seriesCount), maxAccountBytes)) {
+		message := require.Value(snappy.Decode(nil, body))
+		require.Equal(t, true, len(message) <= writeRequestBytes+2*maxTextBytes)
+		receivedCount += strings.Count(string(message), rule.Record)
+	}
 	require.Equal(t, seriesCount, receivedCount)
 }
 
@@ -126,14 +115,18 @@ func newConstantQuery(seriesCount int) func(context.Context, string, string, tim
 }
 
 func TestQueuedSamplesStayWithinTheLimit(t *testing.T) {
-	dropCount, failureCount := 0, new(atomic.Int64)
-	queue := sampleQueue{account: &account{quota: &newTestEvaluator(t).ruler.sampleQuota}, countDrop: func() { dropCount++ }}
+	runner := newTestEvaluator(t).newRunner()
+	runner.config.RemoteWriteURLs = "http://samples.invalid"
+	require.NoError(t, runner.loadOutbox(t.Context()))
+	receivers := runner.listReceiverIDs(runner.getRemoteWriteURLs("acme"))
 	for range 10 {
-		queue.addRequest(&sampleRequest{body: make([]byte, maxAccountBytes/4), startTime: time.Now(), failureCount: failureCount})
+		runner.updateState(func(state *groupDocument) {
+			state.addSamples([]sampleRequest{{Body: make([]byte, maxAccountBytes/4)}}, receivers, startTime)
+		})
 	}
-	require.Equal(t, []int{3, 7, 7}, []int{len(queue.requests), dropCount, int(failureCount.Load())})
-	queue.dropAfter(time.Time{})
-	require.Equal(t, 0, queue.account.quota.usedBytes.Load())
+	require.Equal(t, []int64{3, 8}, []int64{int64(len(runner.state.Samples)), runner.state.Samples[0].Revision})
+	runner.releaseMemory()
+	require.Equal(t, 0, runner.sampleQuota.usedBytes.Load())
 }
 
 func TestStoredAlertsShrinkWithTheAlerts(t *testing.T) {
@@ -152,7 +145,7 @@ func TestLoadedAlertsStayWithinTheLimit(t *testing.T) {
 	previous.group.Rules[0].Annotations = map[string]string{"long": strings.Repeat("<", 10_000)}
 	e.evaluateUntilFiring(previous)
 	successor.alertAccount.addBytes(maxAccountBytes - 20_000)
-	successor.loadAlerts(t.Context())
+	require.NoError(t, successor.loadOutbox(t.Context()))
 	require.Equal(t, true, successor.alertMemory.size > 0 && successor.alertMemory.size < 10_000)
 }
 

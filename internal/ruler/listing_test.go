@@ -47,7 +47,7 @@ func (b *countingBucket) newRuler(node model.NodeID, rings ring.Provider) *Ruler
 		NodeID: node, Rings: rings, Bucket: b, Clock: clock.System, Scheduler: sched.New(1), Logger: slog.New(slog.DiscardHandler),
 		GetLifecycle: func(string) tenant.Lifecycle { return tenant.Lifecycle{} }, CheckReadiness: func() error { return nil }, CanReadBucket: func() bool { return true },
 		GetLimits:    func(string) tenant.Limits { return tenant.Limits{} },
-		QueryTimeout: time.Minute, EnsureCurrent: context.Context.Err,
+		QueryTimeout: time.Minute, Versions: newVersionGate(outboxFeature.Version), EnsureCurrent: context.Context.Err,
 		Query: func(context.Context, string, string, time.Time) (logql.Result, error) { return logql.Result{}, nil },
 	})
 }

@@ -63,7 +63,7 @@ func TestCorrectedRecordingRuleWithoutEarlierSeriesSendsItsSampleAtOnce(t *testi
 	})
 }
 
-func TestHandbackKeepsAResolutionWhileAnotherGroupHangs(t *testing.T) {
+func TestFailbackKeepsAResolutionWhileAnotherGroupHangs(t *testing.T) {
 	var endTime atomic.Pointer[time.Time]
 	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
 		c.setQueryDelay("1", 5*time.Minute)

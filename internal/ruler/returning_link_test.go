@@ -7,15 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 	"ringlog/internal/slowtest"
 )
 
 // runWithReturningLink cuts the evaluator from the bucket, and then degrades its link for degradedDuration. Each
-// evaluation has an alert of its own, of which maxRepeatCount may fire twice. The error lists the other wrong alerts.
+// evaluation has an alert of its own. The error lists the wrong alerts.
 func runWithReturningLink(
-	t *testing.T, latency time.Duration, errorRate float64, degradedDuration time.Duration, maxRepeatCount int,
+	t *testing.T, latency time.Duration, errorRate float64, degradedDuration time.Duration,
 ) (err error) {
 	listPods := func(instant time.Time) []string { return []string{instant.Format(time.TimeOnly)} }
 	for offset := time.Duration(0); offset < 8*time.Second; offset += 700 * time.Millisecond {
@@ -34,12 +33,10 @@ func runWithReturningLink(
 			link.endTime.Store(new(time.Now().Add(degradedDuration)))
 			c.nodes[0].bucketLoss.set(false)
 			time.Sleep(time.Minute)
-			for repeatCount := 0; time.Since(instant) > maxDeliveryDelay; instant = instant.Add(2 * time.Second) {
+			for ; time.Since(instant) > maxDeliveryDelay; instant = instant.Add(2 * time.Second) {
 				pod := instant.Format(time.TimeOnly)
 				states := c.listStates(pod)
-				if repeatCount < maxRepeatCount && slices.Equal(states, []bool{true, false, true, false}) {
-					repeatCount++
-				} else if !slices.Equal(states, []bool{true, false}) {
+				if !slices.Equal(states, []bool{true, false}) {
 					err = errors.Join(err, fmt.Errorf(
 						"offset %s: the states of alert %s are %v, expected firing and resolved", offset, pod, states))
 				}
@@ -52,26 +49,23 @@ func runWithReturningLink(
 func TestEvaluatorThatRegainsTheBucketRepeatsNoResolvedAlert(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	require.NoError(t, runWithReturningLink(t, 0, 0, 0, 0))
+	require.NoError(t, runWithReturningLink(t, 0, 0, 0))
 }
 
 func TestEvaluatorThatRegainsAFlakyLinkRepeatsNoResolvedAlert(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	require.NoError(t, runWithReturningLink(t, 0, 0.6, 15*time.Second, 0))
+	require.NoError(t, runWithReturningLink(t, 0, 0.6, 15*time.Second))
 }
 
-// Without any read, the node cannot tell whether the successor has sent the alert after its last request.
-func TestEvaluatorThatRegainsAFailingLinkRepeatsAtMostOneResolvedAlert(t *testing.T) {
+func TestEvaluatorThatRegainsAFailingLinkRepeatsNoResolvedAlert(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	require.NoError(t, runWithReturningLink(t, 0, 1, time.Minute, 1))
+	require.NoError(t, runWithReturningLink(t, 0, 1, time.Minute))
 }
 
 func TestEvaluatorThatRegainsASlowLinkRepeatsNoResolvedAlert(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	err := runWithReturningLink(t, 2200*time.Millisecond, 0, 15*time.Second, 0)
-	knownbug.Expect(t, "An evaluator that regains a slow link to the bucket can repeat a resolved alert",
-		`are \[true false true false\]`, func() error { return err })
+	require.NoError(t, runWithReturningLink(t, 2200*time.Millisecond, 0, 15*time.Second))
 }

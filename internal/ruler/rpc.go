@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,11 @@ import (
 	"ringlog/internal/wait"
 )
 
-const callTimeout = 3 * time.Second
+const (
+	callTimeout = 3 * time.Second
+	// epochCallTimeout bounds the wait of a delivery for the other candidates, in an outage of the bucket.
+	epochCallTimeout = 500 * time.Millisecond
+)
 
 // Nodes notice the start and the end of an outage of the bucket some seconds apart. A handover in those seconds would silence the
 // evaluator, or replace its alerts by those from before the outage. It therefore requires that the difference has lasted.
@@ -46,26 +51,65 @@ func (r *Ruler) RegisterMethods(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodReloadRules, r.serveReload)
 	transport.HandleTyped(server, transport.MethodGetRuleStatuses, r.serveStatus)
 	transport.HandleTyped(server, transport.MethodListRules, r.serveListing)
-	transport.HandleTyped(server, transport.MethodGetRuleCopies, r.serveCopies)
+	transport.HandleTyped(server, transport.MethodGetRuleEpoch, r.serveEpoch)
 }
 
 // serveCanEvaluate answers a later candidate, which takes over unless the result is true. A node without the bucket is ready, but
-// most of its queries fail. It keeps its runners, because the caller may be about to lose the bucket too. Only such a node returns false
-// without an error, from which the caller infers that it has sent the alerts until now.
+// most of its queries fail. It keeps its runners, because the caller may be about to lose the bucket too.
 func (r *Ruler) serveCanEvaluate(_ context.Context, canCallerReadBucket bool) (bool, error) {
 	switch {
 	case !r.canEvaluate():
-		return false, errNotEvaluating
 	case canCallerReadBucket && r.hasBucketAccessFor(false, bucketLossDelay):
 		r.handoverTime.Store(new(time.Now()))
 	case !r.hasAssignments.Load():
 		// The caller continues until this node has taken its tenants back.
 		r.assignmentSignal.Notify()
-		return false, errNotEvaluating
-	default:
+	case !r.isFailingToLoad():
 		return true, nil
 	}
-	return false, nil
+	return false, errNotEvaluating
+}
+
+// isFailingToLoad reports whether a takeover by this node waits for the bucket.
+func (r *Ruler) isFailingToLoad() bool {
+	return time.Since(*r.loadFailureTime.Load()) < takeoverTimeout
+}
+
+type epochRequest struct {
+	Tenant    string `cbor:"1,keyasint"`
+	Namespace string `cbor:"2,keyasint"`
+	Group     string `cbor:"3,keyasint"`
+	// RulesVersion is the version of the tenant's rules that the caller runs.
+	RulesVersion uint64 `cbor:"4,keyasint"`
+}
+
+// serveEpoch returns 0 unless this node owns the group, or runs later rules that lack it.
+func (r *Ruler) serveEpoch(_ context.Context, request epochRequest) (int64, error) {
+	runner := (*r.runners.Load())[request.Tenant]
+	if group := runner.getGroups()[groupID{request.Namespace, request.Group}]; group != nil {
+		return group.getEpoch(), nil
+	} else if runner.getGroups() != nil && runner.appliedVersion.Load() > request.RulesVersion {
+		return math.MaxInt64, nil
+	}
+	return 0, nil
+}
+
+// fetchLatestEpoch returns the highest epoch of a group among the other candidates that answer.
+func (r *Ruler) fetchLatestEpoch(ctx context.Context, request epochRequest) int64 {
+	if !r.config.Versions.IsActive(outboxFeature) {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, epochCallTimeout)
+	defer cancel()
+	var epochs [candidateCount]int64
+	var calls sync.WaitGroup
+	for index, peer := range getCandidates(r.config.Rings.Current(), request.Tenant) {
+		if peer.ID != r.config.NodeID {
+			calls.Go(func() { epochs[index], _ = r.requestEpoch(ctx, peer, request) })
+		}
+	}
+	calls.Wait()
+	return slices.Max(epochs[:])
 }
 
 // hasHandedOver reports whether another node probably has newer alerts, which this one cannot read.
@@ -80,10 +124,8 @@ func callPeer[Response, Request any](ctx context.Context, r *Ruler, peer model.P
 	return transport.CallTyped[Request, Response](ctx, r.config.Client, peer, method, request)
 }
 
-func (r *Ruler) serveReload(ctx context.Context, tenant string) (struct{}, error) {
-	if r.noteChange(tenant); (*r.runners.Load())[tenant] == nil {
-		r.updateHeldRules(ctx, tenant)
-	}
+func (r *Ruler) serveReload(_ context.Context, tenant string) (struct{}, error) {
+	r.noteChange(tenant)
 	return struct{}{}, nil
 }
 
@@ -110,16 +152,19 @@ func (r *Ruler) getStatuses(ctx context.Context, tenant string) ([]GroupStatus, 
 
 func (r *Ruler) serveStatus(ctx context.Context, tenant string) (statuses []GroupStatus, _ error) {
 	runner := (*r.runners.Load())[tenant]
-	if runner == nil || runner.getGroups() == nil || runner.hasOtherOwner() || r.hasHandedOver() {
+	if runner.getGroups() == nil || runner.hasOtherOwner() || r.hasHandedOver() {
 		return nil, errNotEvaluating
 	}
 	loadDocument := sync.OnceValues(func() (Namespaces, error) { return runner.loadDocument(ctx) })
-	for id, group := range runner.getGroups() {
+	for _, group := range runner.getGroups() {
+		if group.getEpoch() == 0 && r.isFailingToLoad() {
+			return nil, errNotEvaluating
+		}
 		complete, err := group.getCompleteGroup(loadDocument)
 		if err != nil {
 			return nil, err
 		}
-		statuses = append(statuses, newGroupStatus(id.namespace, complete, group.last.Load()))
+		statuses = append(statuses, group.newGroupStatus(complete))
 	}
 	slices.SortFunc(statuses, compareGroupStatuses)
 	return statuses, nil

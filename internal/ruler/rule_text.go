@@ -28,7 +28,10 @@ const (
 	workerOverheadBytes = 16 << 10
 )
 
-var errEditedGroup = errors.New("the group has just been edited")
+var (
+	errEditedGroup = errors.New("the group has just been edited")
+	errNoBucket    = errors.New("this node cannot read the bucket")
+)
 
 // documentKey identifies one version of a tenant's rules.
 type documentKey struct {

@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -47,6 +48,7 @@ type Config struct {
 	Client    *transport.Client
 	Clock     clock.Source
 	Scheduler *sched.Scheduler
+	Versions  *version.Gate
 	// CheckReadiness returns an error while the node cannot answer queries.
 	CheckReadiness func() error
 	// CanReadBucket is that of tenant.Store.
@@ -73,11 +75,10 @@ type Ruler struct {
 	// askCandidate and notifyCandidate call serveCanEvaluate and serveReload on another node.
 	notifyCandidate func(ctx context.Context, peer model.Peer, tenant string) error
 	askCandidate    func(ctx context.Context, peer model.Peer, canReadBucket bool) (bool, error)
-	// requestCopies calls serveCopies on another node.
-	requestCopies func(ctx context.Context, peer model.Peer, request copyRequest) (map[string]encodedCopy, error)
-	copies        heldCopies
-	operations    *prometheus.CounterVec
-	tenants       tenantList
+	// requestEpoch calls serveEpoch on another node.
+	requestEpoch func(ctx context.Context, peer model.Peer, request epochRequest) (int64, error)
+	operations   *prometheus.CounterVec
+	tenants      tenantList
 	// failedAnnouncements holds the *time.Time of the failure of each announcement.
 	failedAnnouncements sync.Map
 	// hasListing is set once tenants has all tenants of a listing.
@@ -87,9 +88,9 @@ type Ruler struct {
 	hasAssignments atomic.Bool
 	// handoverTime is when this node last left its tenants to a candidate that can read the bucket.
 	handoverTime atomic.Pointer[time.Time]
-	// declineTime is when a running candidate last left its tenants to this node.
-	declineTime  atomic.Pointer[time.Time]
-	bucketAccess atomic.Pointer[bucketAccess]
+	// loadFailureTime is when the last load of an outbox has failed, or zero if it has succeeded.
+	loadFailureTime atomic.Pointer[time.Time]
+	bucketAccess    atomic.Pointer[bucketAccess]
 	// isDeliveryAllowed is set once this node has found no delivery hold.
 	isDeliveryAllowed                                   atomic.Bool
 	ruleQuota, alertQuota, resolutionQuota, sampleQuota quota
@@ -108,10 +109,10 @@ func New(config Config) *Ruler {
 	factory := promauto.With(config.Registerer)
 	r := &Ruler{
 		config: config, shared: sharedListing{lock: semaphore.NewWeighted(1)}, httpClient: newHTTPClient(), assignmentSignal: wait.NewSignal(),
-		tenants: tenantList{isListed: map[string]bool{}}, copies: heldCopies{byTenant: map[string]heldCopy{}},
+		tenants: tenantList{isListed: map[string]bool{}},
 	}
-	r.requestCopies = func(ctx context.Context, peer model.Peer, request copyRequest) (map[string]encodedCopy, error) {
-		return transport.CallTypedIfHealthy[map[string]encodedCopy](ctx, r.config.Client, peer, transport.MethodGetRuleCopies, request)
+	r.requestEpoch = func(ctx context.Context, peer model.Peer, request epochRequest) (int64, error) {
+		return transport.CallTypedIfHealthy[int64](ctx, r.config.Client, peer, transport.MethodGetRuleEpoch, request)
 	}
 	r.askCandidate = func(ctx context.Context, peer model.Peer, canReadBucket bool) (bool, error) {
 		return callPeer[bool](ctx, r, peer, transport.MethodCanEvaluateRules, canReadBucket)
@@ -122,7 +123,7 @@ func New(config Config) *Ruler {
 	}
 	r.documents = memory.NewCache[documentKey, Namespaces](config.Memory)
 	r.documentBytes, r.borrowedTextBytes = semaphore.NewWeighted(maxParallelDocumentBytes), semaphore.NewWeighted(maxBorrowedTextBytes)
-	r.declineTime.Store(&time.Time{})
+	r.loadFailureTime.Store(&time.Time{})
 	r.latestListing.Store(&listing{})
 	r.ruleQuota = quota{ruler: r, divisor: ruleQuotaDivisor}
 	r.alertQuota = quota{ruler: r, divisor: alertQuotaDivisor}
@@ -131,7 +132,7 @@ func New(config Config) *Ruler {
 	r.bucketAccess.Store(&bucketAccess{since: time.Now()})
 	r.runners.Store(&map[string]*tenantRunner{})
 	r.operations = factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "ringlog_ruler_operations_total", Help: "Evaluations of rules, and requests with alerts or samples.",
+		Name: "ringlog_ruler_operations_total", Help: "Evaluations of rules, requests with alerts or samples, and loads and commits of outboxes.",
 	}, []string{"operation", "outcome"})
 	r.operations.WithLabelValues("evaluate", "failed")
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "ringlog_ruler_tenants", Help: "Tenants whose rules this node evaluates."},
@@ -144,18 +145,15 @@ func (r *Ruler) Run(ctx context.Context) error {
 	defer startTask(ctx, r.followListing)()
 	defer startTask(ctx, r.followDeliveryHold)()
 	defer startTask(ctx, r.repeatAnnouncements)()
-	defer startTask(ctx, r.followCopies)()
 	defer r.httpClient.CloseIdleConnections()
-	var wasAssigned map[string]bool
 	for wait.SleepInterruptibly(ctx, assignmentInterval, r.assignmentSignal) {
 		r.updateBucketAccess()
 		isAssigned := r.findAssignments(ctx)
-		r.setRunners(ctx, isAssigned, wasAssigned)
+		r.setRunners(ctx, isAssigned)
 		r.hasAssignments.Store(isAssigned != nil)
-		wasAssigned = isAssigned
 		wait.Sleep(ctx, minAssignmentInterval)
 	}
-	r.setRunners(ctx, nil, nil)
+	r.setRunners(ctx, nil)
 	return nil
 }
 
@@ -177,8 +175,8 @@ func (r *Ruler) noteChange(tenant string) {
 	}
 }
 
-// setRunners takes the last two results of findAssignments.
-func (r *Ruler) setRunners(ctx context.Context, isAssigned, wasAssigned map[string]bool) {
+// setRunners takes a result of findAssignments.
+func (r *Ruler) setRunners(ctx context.Context, isAssigned map[string]bool) {
 	removed := maps.Clone(*r.runners.Load())
 	runners := map[string]*tenantRunner{}
 	for tenant := range isAssigned {
@@ -188,7 +186,6 @@ func (r *Ruler) setRunners(ctx context.Context, isAssigned, wasAssigned map[stri
 		runner := removed[tenant]
 		if runner == nil || runner.hasOtherOwner() {
 			runner = newTenantRunner(r, tenant)
-			_, runner.isTakeover = wasAssigned[tenant]
 		} else {
 			delete(removed, tenant)
 		}
@@ -203,6 +200,12 @@ func (r *Ruler) setRunners(ctx context.Context, isAssigned, wasAssigned map[stri
 	}
 	for _, runner := range removed {
 		runner.stop()
+	}
+}
+
+func (r *Ruler) countMissed(operation string, count int) {
+	if count > 0 {
+		r.operations.WithLabelValues(operation, "missed").Add(float64(count))
 	}
 }
 

@@ -5,14 +5,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"ringlog/internal/bucket"
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/clock"
 	"ringlog/internal/goldentest"
@@ -102,7 +106,7 @@ func newTestEvaluator(t *testing.T) *testEvaluator {
 	e.ruler = New(Config{
 		Destinations: Destinations{AlertmanagerURLs: tenant.URLList(server.URL)}, Rings: emptyRingProvider{},
 		GetLifecycle:  func(string) tenant.Lifecycle { return *e.lifecycle.Load() },
-		CanReadBucket: func() bool { return true }, QueryTimeout: time.Minute,
+		CanReadBucket: func() bool { return true }, QueryTimeout: time.Minute, Versions: newVersionGate(outboxFeature.Version),
 		RefreshSettings: context.Context.Err, EnsureCurrent: context.Context.Err,
 		GetLimits: func(string) tenant.Limits { return e.limits },
 		Bucket:    buckettest.NewMemory(), Clock: e, Scheduler: sched.New(1), Logger: slog.Default(),
@@ -127,19 +131,27 @@ func (e *testEvaluator) storeExampleGroup() {
 
 // newRunner returns the runner of another node.
 func (e *testEvaluator) newRunner() *groupRunner {
-	owner := newTenantRunner(e.ruler, "acme")
-	// No goroutine reads the rules.
-	close(*owner.nextRead.Load())
-	return e.newRunnerOfGroup(owner, require.Value(parseTestGroup(exampleGroup)))
+	return newPassiveRunner(newPassiveTenantRunner(e.ruler), require.Value(parseTestGroup(exampleGroup)))
 }
 
-// newRunnerOfGroup returns a runner whose workers seem to exist, so that it starts none.
-func (e *testEvaluator) newRunnerOfGroup(owner *tenantRunner, group Group) *groupRunner {
+// newPassiveTenantRunner returns a runner whose rules are always verified, although no goroutine reads them.
+func newPassiveTenantRunner(r *Ruler) *tenantRunner {
+	owner := newTenantRunner(r, "acme")
+	close(*owner.nextRead.Load())
+	owner.verifiedCount.Store(math.MaxInt64)
+	return owner
+}
+
+// newPassiveRunner returns a runner whose workers seem to exist, so that it starts none.
+func newPassiveRunner(owner *tenantRunner, group Group) *groupRunner {
 	id := groupID{"shop", group.Name}
 	runner := owner.newGroupRunner(id, group, owner.newGroupResources(id))
-	runner.workers.signals[workerID{operation: "store_alerts"}] = wait.NewSignal()
-	for _, baseURL := range e.ruler.getAlertmanagerURLs("acme") {
+	runner.workers.signals[workerID{operation: operationCommit}] = wait.NewSignal()
+	for _, baseURL := range owner.getAlertmanagerURLs("acme") {
 		runner.workers.signals[workerID{operationSendAlerts, baseURL.String()}] = wait.NewSignal()
+	}
+	for _, endpoint := range owner.getRemoteWriteURLs("acme") {
+		runner.workers.signals[workerID{operationSendSamples, endpoint.String()}] = wait.NewSignal()
 	}
 	return runner
 }
@@ -155,14 +167,25 @@ func (e *testEvaluator) evaluate(runner *groupRunner, minute int, pods ...string
 	ctx := e.t.Context()
 	e.pods, e.notifications = pods, nil
 	e.now.Store(new(getMinuteTime(minute)))
-	runner.advance(ctx)
-	e.now.Store(new(e.Now().Add(alertStoreTimeout)))
-	// Some tests cause errors, and check their effect.
-	_, _ = runner.saveAlerts(ctx)
-	for _, baseURL := range e.ruler.getAlertmanagerURLs("acme") {
-		_, _ = (&alertSender{groupRunner: runner, baseURL: baseURL}).sendAlerts(ctx)
+	// Some tests cause errors, and check their effect. The first commit may find that another node has taken over.
+	for range 2 {
+		runner.contentionDelay = 0
+		runner.advance(ctx)
+		if _, _ = runner.commitOutbox(ctx); runner.getEpoch() != 0 && len(e.ruler.getAlertmanagerURLs("acme")) > 0 {
+			runner.requestConfirmation()
+			_, _ = runner.commitOutbox(ctx)
+		}
+		if runner.getEpoch() != 0 {
+			break
+		}
 	}
-	rule := newGroupStatus("", runner.group, runner.last.Load()).Rules[0]
+	for _, baseURL := range e.ruler.getAlertmanagerURLs("acme") {
+		if status := runner.outbox.Load().getStatus(); !status.needsAttempt() {
+			_, _ = (&alertSender{groupRunner: runner, baseURL: baseURL, receiver: getReceiverID(baseURL)}).sendAlerts(ctx)
+			_, _ = runner.commitOutbox(ctx)
+		}
+	}
+	rule := runner.newGroupStatus(runner.group).Rules[0]
 	result := rule.Health + " " + rule.State
 	for _, sent := range e.notifications {
 		result += fmt.Sprint(" ", int(sent.EndsAt.Sub(getMinuteTime(0)).Minutes()))
@@ -201,22 +224,15 @@ func (e *testEvaluator) evaluateUntilFiring(runner *groupRunner) {
 	}
 }
 
-type unreadableBucket struct{ bucket.Bucket }
-
-func (unreadableBucket) Get(context.Context, string, bucket.ETag) ([]byte, bucket.ETag, error) {
-	return nil, "", context.DeadlineExceeded
-}
-
-func TestAlertFiresWithoutTheBucketAndSurvivesFailedQueries(t *testing.T) {
+func TestAlertSurvivesFailedQueries(t *testing.T) {
 	e := newTestEvaluator(t)
-	e.ruler.config.Bucket = unreadableBucket{}
 	runner := e.newRunner()
 	e.evaluateUntilFiring(runner)
 	e.queryErr = status.Errorf(status.Timeout, "timeout")
 	require.Equal(t, "err firing 7", e.evaluate(runner, 3))
 	require.Equal(t, []notification{{
 		Labels:      map[string]string{"alertname": "ManyErrors", "pod": "a", "severity": "page", "tenant": "acme", "exported_tenant": "other"},
-		Annotations: map[string]string{"summary": "A has 2.048k, 2ki"}, StartsAt: getMinuteTime(2), EndsAt: getMinuteTime(7).Add(alertStoreTimeout),
+		Annotations: map[string]string{"summary": "A has 2.048k, 2ki"}, StartsAt: getMinuteTime(2), EndsAt: getMinuteTime(7),
 	}}, e.notifications)
 }
 
@@ -238,16 +254,32 @@ func TestAlertsAreBoundedAndDistinct(t *testing.T) {
 func TestFormatsMatchGoldenFiles(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
+	require.NoError(t, runner.loadOutbox(t.Context()))
 	for minute, pods := range [][]string{{"a"}, {"a"}, {"a"}, nil} {
 		e.pods = pods
 		e.now.Store(new(startTime.Add(time.Duration(minute) * time.Minute)))
 		runner.evaluateGroup(t.Context(), e.Now())
 	}
-	runner.store.writerID = 1
-	require.NoError(t, runner.store.save(t.Context(), runner.published.Load()))
-	alerts, _, err := e.ruler.config.Bucket.Get(t.Context(), runner.store.key, "")
-	require.Equal(t, nil, err)
-	goldentest.RequireBytes(t, "v1.alerts", fmt.Appendf(nil, "%s\n%s\n", runner.store.key, alerts))
+	state := groupDocument{storedAlerts: runner.state.storedAlerts}
+	e.ruler.config.Versions = newVersionGate(outboxFeature.Version - 1)
+	alerts := require.Value(e.ruler.encodeGroupDocument(runner.state, 1))
+	goldentest.RequireBytes(t, "v1.alerts", fmt.Appendf(nil, "%s\n%s\n", runner.key, alerts))
+	decoded, _, err := decodeGroupDocument(alerts)
+	require.Equal(t, []any{state.storedAlerts, nil}, []any{decoded.storedAlerts, err})
+
+	body, _, err := encodeWriteRequest("acme", Rule{Record: "a:b"}, newNumberedSeries("", 1), map[xxh3.Uint128]bool{})
+	require.NoError(t, err)
+	awaited := delivery{Revision: 2, Receivers: []string{getReceiverID(&url.URL{Scheme: "http", Host: "receiver"})}}
+	ended := notification{map[string]string{"a": "b"}, map[string]string{"c": "d"}, startTime, state.Time}
+	state.Epoch, state.Revision, state.Undelivered = 1, 3, map[string]delivery{`{a="b"}`: awaited}
+	state.Resolutions = map[string]resolution{`{a="b"}`: {ended, startTime.Add(time.Hour)}}
+	ruleKey := getRuleKeys([]Rule{{Record: "a:b"}})[0]
+	state.Recordings = map[string]recording{ruleKey: {state.Time, protowire.AppendBytes(nil, body)}}
+	state.Samples = []sampleRequest{{awaited, 1, ruleKey, body, startTime.Add(time.Hour)}}
+	outbox := require.Value(groupCodec.Encode(state, 1))
+	goldentest.RequireBytes(t, "v2.alerts", outbox)
+	decoded, _, err = decodeGroupDocument(outbox)
+	require.Equal(t, []any{outbox, nil}, []any{require.Value(groupCodec.Encode(decoded, 1)), err})
 
 	codec := e.ruler.getRulesDocument("acme").Codec
 	runner.group.Rules = append(runner.group.Rules, Rule{Record: "a:b", Expression: "vector(1)"})
@@ -259,10 +291,5 @@ func TestFormatsMatchGoldenFiles(t *testing.T) {
 		})
 	goldentest.RequireMessage[[]GroupStatus](t, "statuses.cbor")
 	goldentest.RequireMessage[listing](t, "listing.cbor")
-	goldentest.RequireMessage[copyRequest](t, "copy-request.cbor")
-	goldentest.RequireMessage[encodedCopy](t, "copy.cbor")
-	copied := groupCopy{Namespace: "shop", Group: runner.group, Alerts: storedAlerts{runner.state.time, runner.state.alerts}, SentTime: startTime, InitialETag: "etag"}
-	goldentest.RequireCodec(t, "v2.copy", tenantCopy{DeletionID: "deletion", RulesVersion: 1, Groups: []groupCopy{copied}},
-		func(value tenantCopy) ([]byte, error) { return json.Marshal(value) },
-		func(data []byte) (value tenantCopy, _ error) { return value, json.Unmarshal(data, &value) })
+	goldentest.RequireMessage[epochRequest](t, "epoch-request.cbor")
 }

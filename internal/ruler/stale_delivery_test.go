@@ -1,15 +1,12 @@
 package ruler
 
 import (
-	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/require"
 )
 
@@ -78,7 +75,6 @@ func TestSlowAlertmanagerReceivesEachBatchOnce(t *testing.T) {
 	})
 }
 
-// The first evaluator stores each change before the second, so it never learns of that node.
 func TestEvaluatorWithACutLinkAndADelayedDeliveryRepeatsNoResolvedAlert(t *testing.T) {
 	var startSeconds atomic.Int64
 	runCluster(t, func(instant time.Time) []string {
@@ -104,11 +100,6 @@ func TestEvaluatorWithACutLinkAndADelayedDeliveryRepeatsNoResolvedAlert(t *testi
 		c.setAlertmanagersHung(false)
 		c.nodes[1].pause.set(false)
 		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "Two evaluators can repeat a short alert after its resolution", `are \[true false true`, func() error {
-			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
-				return fmt.Errorf("the states of the alert are %v, expected firing and resolved", states)
-			}
-			return nil
-		})
+		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
 	})
 }

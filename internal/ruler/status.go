@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -51,18 +50,23 @@ type evaluation struct {
 }
 
 type ruleOutcome struct {
-	duration     time.Duration
-	err          error
-	isQueryError bool
-	// failedRequestCount, for a recording rule, counts its requests that a receiver has not accepted so far.
-	failedRequestCount *atomic.Int64
+	duration time.Duration
+	err      error
+	// hasResult is set if the query has succeeded.
+	hasResult bool
 }
 
-func newGroupStatus(namespace string, group Group, last *evaluation) GroupStatus {
-	result := GroupStatus{Name: group.Name, Namespace: namespace, IntervalSeconds: group.getInterval().Seconds(), Limit: group.Limit, LastEvaluation: last.time}
-	for index, key := range getRuleKeys(group.Rules) {
-		result.Rules = append(result.Rules, newRuleStatus(group.Rules[index], last.time, last.outcomes[index], last.alerts[key]))
-		result.EvaluationSeconds += last.outcomes[index].duration.Seconds()
+// newGroupStatus takes the result of getCompleteGroup.
+func (g *groupRunner) newGroupStatus(group Group) GroupStatus {
+	last := g.last.Load()
+	result := GroupStatus{Name: group.Name, Namespace: g.id.namespace, IntervalSeconds: group.getInterval().Seconds(), Limit: group.Limit, LastEvaluation: last.time}
+	for index, key := range g.ruleKeys {
+		outcome := last.outcomes[index]
+		if outcome.err == nil && group.Rules[index].Record != "" && g.hasSampleFailure(key) {
+			outcome.err = errRemoteWrite
+		}
+		result.Rules = append(result.Rules, newRuleStatus(group.Rules[index], last.time, outcome, last.alerts[key]))
+		result.EvaluationSeconds += outcome.duration.Seconds()
 	}
 	return result
 }
@@ -74,9 +78,6 @@ func newRuleStatus(rule Rule, evaluationTime time.Time, outcome ruleOutcome, ale
 		// Clients expect an empty object, not null.
 		Labels: maps.Collect(maps.All(rule.Labels)), Annotations: maps.Collect(maps.All(rule.Annotations)),
 		Health: "ok", LastEvaluation: evaluationTime, EvaluationSeconds: outcome.duration.Seconds(),
-	}
-	if outcome.err == nil && outcome.failedRequestCount != nil && outcome.failedRequestCount.Load() > 0 {
-		outcome.err = errRemoteWrite
 	}
 	if evaluationTime.IsZero() {
 		result.Health = "unknown"

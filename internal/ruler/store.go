@@ -100,7 +100,7 @@ func (r *Ruler) setGroup(ctx context.Context, tenantID, namespace string, group 
 		return err
 	}
 	resetOnce := sync.OnceValue(func() error {
-		return resetAlerts(ctx, r.config.Bucket, formatAlertsKey(tenantID, groupID{namespace, group.Name}))
+		return r.resetGroupDocument(ctx, formatAlertsKey(tenantID, groupID{namespace, group.Name}))
 	})
 	return r.updateRules(ctx, tenantID, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
 		groups, index := slices.Clone(current.Value[namespace]), current.Value.findIndex(namespace, group.Name)
@@ -151,7 +151,7 @@ func (r *Ruler) deleteAlerts(ctx context.Context, keys []string) {
 	if len(keys) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
+	ctx, cancel := context.WithTimeout(ctx, outboxTimeout)
 	defer cancel()
 	err := parallel.Runner{}.RunTasks(len(keys), maxParallelRequests, func(index int) error { return r.config.Bucket.Delete(ctx, keys[index]) })
 	if err != nil {

@@ -58,5 +58,5 @@ func TestInactiveTenantSendsAndStoresNoAlert(t *testing.T) {
 	e.setState(tenant.StateSuspended)
 	e.evaluate(runner, 1, "a")
 	require.Equal(t, "ok firing", e.evaluate(runner, 2, "a"))
-	require.Equal(t, getMinuteTime(0), runner.store.known.Load().time)
+	require.Equal(t, getMinuteTime(0), require.Value(runner.readDocumentChange(t.Context(), "")).state.Time)
 }

@@ -22,6 +22,8 @@ type workerPool struct {
 	tasks   sync.WaitGroup
 	mutex   sync.Mutex
 	signals map[workerID]wait.Signal
+	// logTimes holds the time.Time at which each operation has last logged an error.
+	logTimes sync.Map
 }
 
 // workerID has the URL of a receiver, if the operation has one.
@@ -42,20 +44,19 @@ func (p *workerPool) wakeWorker(ctx context.Context, id workerID, step stepFunct
 
 func (p *workerPool) runWorker(ctx context.Context, id workerID, signal wait.Signal, step stepFunction) {
 	backoff := wait.Backoff{Min: 250 * time.Millisecond, Max: 8 * time.Second}
-	var logTime time.Time
+	if id.operation == operationCommit {
+		// After an outage, the commit must precede the load of another candidate.
+		backoff.Max = loadRetryInterval
+	}
 	for ctx.Err() == nil {
 		delay, err := step(ctx)
 		if errors.Is(err, errNotEvaluating) {
-			// A new state may show that this node is current again. If it were stored long before it is sent, a successor could
-			// send and resolve its alerts meanwhile, and this node would replay them.
+			// A new state may show that this node is current again.
 			wait.SleepInterruptibly(ctx, backoff.NextWithJitter(), signal)
 			continue
 		}
 		if err != nil {
-			if ctx.Err() == nil && time.Since(logTime) >= resendInterval {
-				p.logger.Warn("cannot deliver or store the result of a rule", "operation", id.operation, "error", err)
-				logTime = time.Now()
-			}
+			p.logError(ctx, id.operation, err)
 			wait.Sleep(ctx, backoff.NextWithJitter())
 			continue
 		}
@@ -65,6 +66,15 @@ func (p *workerPool) runWorker(ctx context.Context, id workerID, signal wait.Sig
 		} else if p.removeIdleWorker(id, signal) {
 			return
 		}
+	}
+}
+
+// logError logs at most one error of operation in each resendInterval.
+func (p *workerPool) logError(ctx context.Context, operation string, err error) {
+	value, _ := p.logTimes.Load(operation)
+	if logTime, _ := value.(time.Time); ctx.Err() == nil && time.Since(logTime) >= resendInterval {
+		p.logger.Warn("cannot deliver or store the result of a rule", "operation", operation, "error", err)
+		p.logTimes.Store(operation, time.Now())
 	}
 }
 

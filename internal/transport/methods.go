@@ -146,7 +146,8 @@ var (
 	MethodReloadRules      = Method{ID: 801, Class: ClassControl} // a tenant whose rules have changed, none
 	MethodGetRuleStatuses  = Method{ID: 802, Class: ClassBulk}    // a tenant, []GroupStatus
 	MethodListRules        = Method{ID: 803, Class: ClassBulk}    // the digest of the known listing, the current listing
-	MethodGetRuleCopies    = Method{ID: 804, Class: ClassBulk}    // the known digest of each tenant, their rules and alerts; cluster version 2
+	// 804 was the request of standby copies.
+	MethodGetRuleEpoch = Method{ID: 870, Class: ClassControl} // a rule group, its epoch on the node; cluster version 3
 )
 
 // Methods of usage.

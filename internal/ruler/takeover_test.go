@@ -2,8 +2,6 @@ package ruler
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,53 +10,11 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"ringlog/internal/knownbug"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/require"
 	"ringlog/internal/wait"
 )
-
-func TestHandbackInAnOutageSendsNoAlertAsFiringAfterItsResolution(t *testing.T) {
-	const interval = 2 * time.Second
-	for offset := time.Duration(0); offset < 6*time.Second; offset += 390 * time.Millisecond {
-		t.Run(offset.String(), func(t *testing.T) {
-			t.Parallel()
-			runCluster(t, func(instant time.Time) []string { return []string{instant.Format(time.TimeOnly)} }, func(c *testCluster) {
-				group := newGroupWithInterval(interval)
-				c.isBucketRefusing.Store(true)
-				c.storeGroup(group)
-				time.Sleep(6 * time.Second)
-				c.setOutage(true)
-				// The duration of a refused request varies with its retries.
-				random := rand.New(rand.NewPCG(uint64(offset), 0))
-				defer startTask(c.t.Context(), func(ctx context.Context) {
-					for wait.Sleep(ctx, 100*time.Millisecond) {
-						c.bucketLatency.Store(random.Int64N(int64(changeDetectionTimeout)))
-					}
-				})()
-				time.Sleep(10 * time.Second)
-				instant := getSchedule(group).getFollowingTime(time.Now())
-				c.nodes[0].pause.set(true)
-				pauseTime := time.Now()
-				time.Sleep(10*time.Second + offset)
-				c.nodes[0].pause.set(false)
-				time.Sleep(time.Minute)
-				for ; time.Since(instant) > maxDeliveryDelay; instant = instant.Add(interval) {
-					pod := instant.Format(time.TimeOnly)
-					// The Alertmanagers of a tenant are replicas, so one that has the alert suffices.
-					isSent := slices.ContainsFunc(c.listNotifications("second.invalid"), func(item receivedNotification) bool {
-						return item.Labels["pod"] == pod && item.isFiring()
-					})
-					states := c.listStates(pod)
-					if index := slices.Index(states, true); index < 0 && !isSent || index >= 0 && slices.Contains(states[index+1:], true) {
-						c.t.Errorf("the states of the alert of the evaluation %s after the pause are %v", instant.Sub(pauseTime).Round(time.Second), states)
-					}
-				}
-			})
-		})
-	}
-}
 
 func (c *testCluster) setAlertmanagersHung(isOn bool) {
 	c.hungReceivers["first.invalid"].set(isOn)
@@ -98,33 +54,11 @@ func TestTakeoverReplaysAnUndeliveredAlertThatEndedBeforeTheFailure(t *testing.T
 		c.nodes[0].stop()
 		c.setAlertmanagersHung(false)
 		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", `are \[false\]`, func() error {
-			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
-				return fmt.Errorf("the states of the alert are %v, expected firing and resolved", states)
-			}
-			return nil
-		})
-	})
-}
-
-// The successor's copy shows the alert as undelivered. The evaluator then delivers it, and cannot store its end.
-func TestTakeoverWithAnOldCopyRepeatsNoResolvedAlert(t *testing.T) {
-	runWithUndeliveredAlert(t, 13, func(c *testCluster) {
-		time.Sleep(9 * time.Second)
-		c.nodes[1].pause.set(true)
-		c.nodes[2].pause.set(true)
-		c.nodes[0].bucketLoss.set(true)
-		c.setAlertmanagersHung(false)
-		time.Sleep(7 * time.Second)
-		c.nodes[0].stop()
-		require.Equal(c.t, true, slices.Contains(c.listStates("a"), true))
-		c.nodes[1].pause.set(false)
-		time.Sleep(maxDeliveryDelay)
 		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
 	})
 }
 
-func TestHandbackDelaysNoResolutionOfAnAlertWhoseEndIsStored(t *testing.T) {
+func TestFailbackDelaysNoResolutionOfAnAlertWhoseEndIsStored(t *testing.T) {
 	const podCount, firingSeconds, maxDelay = 15, 8, 5 * time.Second
 	for downtime := 7 * time.Second; downtime < 10*time.Second; downtime += 700 * time.Millisecond {
 		t.Run(downtime.String(), func(t *testing.T) {
@@ -173,19 +107,13 @@ func TestResumedEvaluatorRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
 		require.Equal(c.t, []float64{1}, c.getSamples(evaluationTime))
 		c.nodes[0].pause.set(false)
 		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "An evaluator that returns from a pause or a partition can repeat old samples", "for one timestamp", func() error {
-			if samples := c.getSamples(evaluationTime); len(samples) != 1 {
-				return fmt.Errorf("the receiver has the samples %v for one timestamp, expected one", samples)
-			}
-			return nil
-		})
+		require.Equal(c.t, []float64{1}, c.getSamples(evaluationTime))
 	})
 }
 
 func TestGroupThatIsCreatedAgainAfterATakeoverSendsItsSampleAtOnce(t *testing.T) {
 	runCluster(t, listOnePod, func(c *testCluster) {
 		group := newGroupWithInterval(time.Hour)
-		// The alert replaces the initial object of the group, so a successor has its ETag only from the copy.
 		group.Rules = append(group.Rules, Rule{Record: "lines", Expression: "1"})
 		evaluationTime := getSchedule(group).getFollowingTime(time.Now())
 		time.Sleep(time.Until(evaluationTime) + time.Minute)
@@ -203,7 +131,7 @@ func TestGroupThatIsCreatedAgainAfterATakeoverSendsItsSampleAtOnce(t *testing.T)
 	})
 }
 
-func TestHandbackKeepsTheReplayOfAnUndeliveredAlert(t *testing.T) {
+func TestFailbackKeepsTheReplayOfAnUndeliveredAlert(t *testing.T) {
 	runWithUndeliveredAlert(t, 8, func(c *testCluster) {
 		time.Sleep(6500 * time.Millisecond)
 		c.nodes[0].pause.set(true)
@@ -212,12 +140,7 @@ func TestHandbackKeepsTheReplayOfAnUndeliveredAlert(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		c.setAlertmanagersHung(false)
 		time.Sleep(maxDeliveryDelay)
-		knownbug.Expect(c.t, "A takeover can omit a short alert that was not delivered", `are \[false\]`, func() error {
-			if states := c.listStates("a"); !slices.Equal(states, []bool{true, false}) {
-				return fmt.Errorf("the states of the alert are %v, expected firing and resolved", states)
-			}
-			return nil
-		})
+		require.Equal(c.t, []bool{true, false}, c.listStates("a"))
 	})
 }
 
@@ -236,7 +159,7 @@ func TestTakeoverRepeatsNoSampleBeyondTheCatchUpWindow(t *testing.T) {
 			c.hungReceivers["samples.invalid"].set(false)
 			for _, changeEvaluator := range []func(){func() {}, c.nodes[0].start, func() { c.nodes[0].stop() }, c.nodes[1].stop} {
 				changeEvaluator()
-				time.Sleep(2 * maxCopyAge)
+				time.Sleep(2 * time.Minute)
 				require.Equal(c.t, []float64{1}, c.getSamples(evaluationTime))
 			}
 			time.Sleep(time.Hour)
