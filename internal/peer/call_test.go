@@ -100,6 +100,24 @@ func TestOverdueCallIsHedgedWithoutBudget(t *testing.T) {
 	})
 }
 
+func TestStragglerIsHedgedOnceWithoutBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, targets := newFakeTable(), []*fakeTarget{{delay: time.Hour}, {delay: time.Second}, {}}
+		request := Request[*fakeTarget]{
+			Targets: targets, Acceptable: Slow, IsStraggler: func(elapsed time.Duration) bool { return elapsed >= pollInterval },
+		}
+		for number := range 3 * maxSavedHedges {
+			index, _ := Call(t.Context(), table, request, func(ctx context.Context, index int) (int, error) {
+				wait.Sleep(ctx, targets[index].delay)
+				return index, ctx.Err()
+			})
+			if index != 1 {
+				t.Fatalf("call %d: expected target 1, actual %d", number, index)
+			}
+		}
+	})
+}
+
 func TestHedgeDelayFollowsTheLatency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		latency, first, second := new(Latency), &fakeTarget{delay: time.Second}, &fakeTarget{delay: time.Second}

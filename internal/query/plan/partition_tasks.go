@@ -56,7 +56,9 @@ type PartitionScan struct {
 	// listing has no records. It covers all tasks so far, and is nil until the first have ended.
 	listing      *quorum.Listing
 	listingStart snapshot.ListingStart
-	stragglers   stragglerDetector
+	// durations has those of the first half of the tasks of the first round.
+	durations  durationEstimate
+	stragglers stragglerDetector
 }
 
 // UsesPartitionTasks reports whether ScanPartitions would now call its work.
@@ -80,8 +82,8 @@ func (q *Query) ScanPartitions(ctx context.Context, timeRange model.TimeRange, w
 		partitions := current.GetReadSet(q.tenant)
 		scan := &PartitionScan{
 			query: q, ring: current, timeRange: timeRange, partitions: partitions,
-			listingStart: q.coordinator.snapshots.MarkListingStart(),
-			summaries:    make([]quorum.PartitionSummary, len(partitions)), recordWeights: make([]int64, len(partitions)),
+			listingStart: q.coordinator.snapshots.MarkListingStart(), durations: durationEstimate{sampleCount: len(partitions) / 2},
+			summaries: make([]quorum.PartitionSummary, len(partitions)), recordWeights: make([]int64, len(partitions)),
 		}
 		err := work(scan)
 		if status.GetCode(err) != status.Conflict || ctx.Err() != nil {
@@ -172,7 +174,11 @@ func ScatterToPartitions[Parameters, Result any](ctx context.Context, scan *Part
 // listing of that one partition, and its error names the replicas that are missing.
 func (s *PartitionScan) callPartition(ctx context.Context, router *router, index int, procedureID uint16, request any,
 ) ([]byte, model.NodeID, error) {
-	defer s.stragglers.endTask()
+	start := time.Now()
+	defer func() {
+		s.stragglers.endTask()
+		s.durations.addSample(time.Since(start), 1)
+	}()
 	encoded, err := wire.Encode(request)
 	if err != nil {
 		return nil, "", err
@@ -186,11 +192,12 @@ func (s *PartitionScan) callPartition(ctx context.Context, router *router, index
 		response []byte
 		node     model.NodeID
 	}
-	start := time.Now()
+	hedgeDelay := min(coordinator.taskLatency.GetHedgeDelay(start, config.MinHedgeDelay), maxHedgeDelay)
 	reply, err := peer.Call(ctx, config.Peers, peer.Request[model.Peer]{
-		Targets: targets, Acceptable: peer.Degraded, SkipsUnreachable: true, SkipsHedgeBudget: true,
-		IsLate: func(elapsed time.Duration) bool {
-			return s.stragglers.isLate(elapsed - config.MinHedgeDelay/stragglerDelayDivisor)
+		Targets: targets, Acceptable: peer.Degraded, SkipsUnreachable: true,
+		IsLate: func(elapsed time.Duration) bool { return s.durations.isLate(elapsed-hedgeDelay, 1) },
+		IsStraggler: func(elapsed time.Duration) bool {
+			return len(s.partitions) >= minStragglerPartitions && s.stragglers.isLate(elapsed-config.MinHedgeDelay/stragglerDelayDivisor)
 		},
 		IsRetryable: func(err error) bool { return !isFinalPartitionError(err) && time.Since(start) < maxFailoverAge },
 	}, func(ctx context.Context, rank int) (nodeReply, error) {

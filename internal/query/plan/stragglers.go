@@ -11,6 +11,8 @@ const (
 	stragglerDivisor      = 6
 	stragglerFactor       = 2
 	stragglerDelayDivisor = 4
+	// A shard of under minStragglerPartitions has no stragglers: its slowest task often has all of its records.
+	minStragglerPartitions = 12
 )
 
 // stragglerDetector selects the late ones among concurrent tasks of about equal cost. A query waits for its slowest task, so on a

@@ -71,10 +71,11 @@ func (s *Service) ReadCopy(ctx context.Context, tenant, key string, accept func(
 	defer cancel()
 	var mutex sync.Mutex
 	isAccepted := false
+	isLate := func(elapsed time.Duration) bool { return elapsed >= readHedgeDelay }
 	_, err := peer.Call(ctx, s.holders, peer.Request[model.Peer]{
 		Targets: holders, Acceptable: peer.Slow, SkipsUnreachable: true, IsRetryable: func(error) bool { return true },
 		// A node reads each version once, so a budget would allow few hedges, and they add little load.
-		SkipsHedgeBudget: true, IsLate: func(elapsed time.Duration) bool { return elapsed >= readHedgeDelay },
+		IsLate: isLate, IsStraggler: isLate,
 	}, func(ctx context.Context, index int) (struct{}, error) {
 		data, err := transport.CallTyped[string, []byte](ctx, s.config.Client, holders[index], transport.MethodReadCopy, key)
 		mutex.Lock()
