@@ -48,3 +48,9 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 - Unmeasured with 30,000 tenants: the import of the manifests' expiries after `finalize-upgrade`, and the first expiry of each tenant, which changes the settings.
 - A re-created tenant keeps its ID. The entry says what an internal one needs first.
 - The table simulation's own slice writer makes objects that span midnight, whose merges are refused. It should split them by day.
+
+## Ingestion rules ([decision](decisions/ingestion-rules.md))
+
+- A tenant whose rule saturates every core doubles the median latency of other pushes. A cap on the slots of class `HeavyPush` for such a tenant would be the next step.
+- The daily limit and the rules have run on 3 or 4 nodes only. A new coordinator of a limited tenant reads one counter object of each process, with a growing interval.
+- Only an operator sets rules. A tenant's own token cannot, and a selector still cannot limit a token's pushes.

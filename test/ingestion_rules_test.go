@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ringlog/internal/ingestrules"
 	"ringlog/internal/localcluster"
@@ -107,6 +108,24 @@ func TestIngestionRulesApplyToEveryFormatOnEveryNode(t *testing.T) {
 	cluster.runRinglog(t, "preview-ingestion", "--tenant=acme", "--since=24h", testIngestionRules).requireExit(0,
 		"health: the query selects 1 lines (12 bytes); the rule drops 1 of the newest 1\n  - {service_name=\"shop\"} GET /healthz\n",
 		"cards: the query selects 18 lines", "changes 2 of the newest 18", `+ {service_name="shop"} paid <card>`)
+}
+
+func TestResentPushWithAKeyAndNoTimestampGetsTheSameSample(t *testing.T) {
+	t.Parallel()
+	const pushCount = 24
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	cluster.runAdmin(t, "tenant", "set", "acme", "ingestion_rules=[{action: sample, query: '{}', ratio: 0.5}]").requireExit(0)
+	var storedLines [][]string
+	for nodeIndex := range cluster.Nodes {
+		client := cluster.getClient(t, nodeIndex, "acme")
+		for index := range pushCount {
+			client.withHeader("Idempotency-Key", fmt.Sprint(index)).
+				send(http.MethodPost, "/ndjson", fmt.Appendf(nil, `{"index":%d}`, index)).requireStatus(http.StatusNoContent)
+		}
+		storedLines = append(storedLines, client.queryLines(`{service_name="unknown_service"}`, "end="+formatTime(time.Now().Add(time.Minute))))
+		requireEqual(t, storedLines[0], storedLines[nodeIndex])
+	}
+	requireEqual(t, true, len(storedLines[0]) > 0 && len(storedLines[0]) < pushCount)
 }
 
 func TestDailyLimitRefusesOnEveryNodeAndAfterARestart(t *testing.T) {

@@ -158,14 +158,21 @@ func printList(output io.Writer, heading string, items []string, totalCount int6
 func PrintTenant(output io.Writer, described Tenant) {
 	rows := [][]string{{"KEY", "VALUE", "SOURCE"}}
 	limits, overrides := described.Limits.FormatValues(), described.Overrides.FormatValues()
+	var structuredValues string
 	for _, key := range slices.Sorted(maps.Keys(limits)) {
 		source := "file or default"
 		if overrides[key] != "" {
 			source = "override"
 		}
+		// A structured value would widen the whole table.
+		if key == "ingestion_rules" || key == "otlp_config" {
+			structuredValues += fmt.Sprintf("\n%s: %s\n", key, limits[key])
+			limits[key] = "(below)"
+		}
 		rows = append(rows, []string{key, limits[key], source})
 	}
 	printTable(output, rows)
+	fmt.Fprint(output, structuredValues)
 	fmt.Fprintf(output, "\nTenant %s writes to %d partitions.\n", described.ID, described.ShardSize)
 	for _, cutoff := range described.Cutoffs {
 		fmt.Fprintf(output, "Its lines of %s up to %s have expired under an earlier retention; see 'reset-cutoff'.\n",

@@ -58,7 +58,7 @@ func (v *verifier) getError() error {
 		count int
 		text  string
 	}{
-		{v.missingCount, "are missing or changed; check the tenant's retention_stream, delete requests and metadata limits"},
+		{v.missingCount, "are missing or changed; check the tenant's ingestion_rules, retention_stream, delete requests and metadata limits"},
 		{v.repeatedCount, "are stored more often than the input has them; an agent or the import of another file has stored them too"},
 		{v.reorderedCount, "with equal timestamps have another order than in the input"},
 	} {

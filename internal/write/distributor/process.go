@@ -109,11 +109,12 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: decodeCheckpoint,
 		IsDeleted: logql.NewDeletionMatcher(deletions, decodeCheckpoint),
 	}, sizeLimit, slot)
-	if err != nil || batch.EntryCount == 0 {
-		return encodedPush{rejection: batch.Rejection}, err
-	}
+	// A sample depends on the timestamps, so this also applies to a push whose entries are all dropped.
 	if batch.UntimedHash != 0 && j.firstArrival == 0 && d.config.ResolveArrival != nil {
 		return encodedPush{}, newUnavailableError(unresolvedArrivalError{batch.UntimedHash})
+	}
+	if err != nil || batch.EntryCount == 0 {
+		return encodedPush{rejection: batch.Rejection}, err
 	}
 	if err := d.exemptFromExpiries(j.state.id, &batch, checkpoint); err != nil {
 		return encodedPush{}, err
