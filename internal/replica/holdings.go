@@ -57,7 +57,9 @@ type holdings struct {
 	lastStoreNumber        uint64
 	// largeRecordCounts counts the records with isLarge by tenant. It has no zero.
 	largeRecordCounts map[string]int
-	// largeProgressTimes has the same keys. It holds when the last of those records was dropped, or else the first one stored.
+	// largeDecodedBytes has the same keys, and holds their sum of EstimateDecodedBytes.
+	largeDecodedBytes map[string]int64
+	// largeProgressTimes has them too. It holds when the last of those records was dropped, or else the first one stored.
 	largeProgressTimes map[string]time.Time
 	// recordBytes and flushBytes are the sums of Size and of estimateFlushBytes.
 	// largeFlushBytes is the part of flushBytes that belongs to records with isLarge.
@@ -79,8 +81,8 @@ type holdings struct {
 func newHoldings() holdings {
 	return holdings{
 		records: map[model.ID]*Record{}, tenantRecords: map[string][]*Record{}, largeRecordCounts: map[string]int{},
-		timeIndexes:        map[string]timeIndex{},
-		largeProgressTimes: map[string]time.Time{}, placementCounts: map[uint64]int{},
+		timeIndexes:       map[string]timeIndex{},
+		largeDecodedBytes: map[string]int64{}, largeProgressTimes: map[string]time.Time{}, placementCounts: map[uint64]int{},
 	}
 }
 
@@ -127,6 +129,7 @@ func (r *Replica) addRecord(record *Record) {
 	*queue = append(*queue, record)
 	if record.isLarge {
 		r.largeFlushBytes += record.estimateFlushBytes()
+		r.largeDecodedBytes[record.Tenant] += record.EstimateDecodedBytes()
 		if r.largeRecordCounts[record.Tenant]++; r.largeRecordCounts[record.Tenant] == 1 {
 			r.largeProgressTimes[record.Tenant] = record.storeTime
 		}
@@ -150,10 +153,12 @@ func (r *Replica) unlistRecords(ids model.IDSet, release func(*Record)) {
 		r.flushBytes -= record.estimateFlushBytes()
 		if record.isLarge {
 			largeCount++
+			r.largeDecodedBytes[record.Tenant] -= record.EstimateDecodedBytes()
 			r.largeProgressTimes[record.Tenant] = now
 			r.largeFlushBytes -= record.estimateFlushBytes()
 			if r.largeRecordCounts[record.Tenant]--; r.largeRecordCounts[record.Tenant] == 0 {
 				delete(r.largeRecordCounts, record.Tenant)
+				delete(r.largeDecodedBytes, record.Tenant)
 				delete(r.largeProgressTimes, record.Tenant)
 			}
 		}

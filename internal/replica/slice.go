@@ -88,6 +88,16 @@ func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flush
 	if slicer == nil {
 		slicer = &job{}
 	}
+	maxBytes := min(r.config.Policy.FlushBytes, maxSliceBytes)
+	if slicer.hasFailed() {
+		maxBytes = min(maxBytes, probeBytes)
+	}
+	// Most calls find nothing due. These sums save them a scan of the tenant's records.
+	fullCount := r.largeDecodedBytes[tenant] / max(maxBytes, 1)
+	isDue := len(candidates.requested) > 0 || r.hasFencedData() || now.Sub(r.tenantRecords[tenant][0].storeTime) >= r.getMaxSliceAge()
+	if fullCount == 0 && !isDue {
+		return
+	}
 	precedingPeers := slices.DeleteFunc(r.listPrecedingPeers(candidates, false), func(p *peer) bool {
 		return slices.Contains(p.summary.FailingSliceTenants, tenant)
 	})
@@ -96,15 +106,11 @@ func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flush
 		owned = owned.Subtract(p.summary.Records)
 	}
 	collectSlice := func(ids model.IDSet) []*Record {
-		maxBytes := min(r.config.Policy.FlushBytes, maxSliceBytes)
-		if slicer.hasFailed() {
-			maxBytes = min(maxBytes, probeBytes)
-		}
 		return r.collectSlice(now, r.iterateTenantRecords(tenant, ids.Subtract(slicer.running)), maxBytes, precedingPeers, candidates)
 	}
 	for slicer.canStart(now, maxRunningSlices) && countEncodingSlices(slicer) < maxEncodingSlices {
 		batch := collectSlice(owned)
-		if len(precedingPeers) > 0 && batch == nil && countEncodingSlices(slicer) == 0 && !slicer.hasFailed() {
+		if len(precedingPeers) > 0 && fullCount >= maxEncodingSlices && batch == nil && countEncodingSlices(slicer) == 0 && !slicer.hasFailed() {
 			// The responsible peer has several slices due, so it is at its limit. The preceding peers may start the first ones meanwhile.
 			backlog := candidates.available.Subtract(slicer.running)
 			batch = collectSlice(backlog)
@@ -119,6 +125,8 @@ func (r *Replica) startDueSlices(now time.Time, tenant string, candidates *flush
 		r.startSlice(now, slicer, batch)
 	}
 }
+
+func (r *Replica) getMaxSliceAge() time.Duration { return min(r.config.Policy.FlushAge, maxSliceAge) }
 
 func countEncodingSlices(slicer *job) (count int) {
 	for _, running := range slicer.attempts {
@@ -170,7 +178,7 @@ func (r *Replica) collectSlice(now time.Time, records iter.Seq[*Record], maxByte
 		if maxBytes -= record.EstimateDecodedBytes(); maxBytes <= 0 {
 			return batch
 		}
-		isDue = isDue || isUrgent || age >= min(r.config.Policy.FlushAge, maxSliceAge)+lead
+		isDue = isDue || isUrgent || age >= r.getMaxSliceAge()+lead
 	}
 	if !isDue {
 		return nil
