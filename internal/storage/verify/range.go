@@ -76,7 +76,9 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 		counts, err := v.countEntries(ctx, inputs, merge.CountOptions{TimeRange: timeRange})
 		result.counts.StoredEntries += counts.StoredEntries
 		if err == nil && checksHolders {
-			counts, err = v.countEntries(ctx, inputs, merge.CountOptions{TimeRange: timeRange.Intersect(snapshot.unremovedRange), Counted: holders})
+			counts, err = v.countEntries(ctx, inputs, merge.CountOptions{
+				TimeRange: timeRange.Intersect(snapshot.unremovedRange), Counted: selectOverlapping(holders, &object),
+			})
 		}
 		if err != nil {
 			result.problems = append(result.problems, err)
@@ -86,6 +88,16 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 		}
 	}
 	return result
+}
+
+// selectOverlapping keeps the probe of one spare object from preparing a search of each slice of its day.
+func selectOverlapping(objects []catalog.Object, other *catalog.Object) (selected []catalog.Object) {
+	for index := range objects {
+		if objects[index].Overlaps(other) {
+			selected = append(selected, objects[index])
+		}
+	}
+	return selected
 }
 
 func selectObjects(objects []catalog.Object, indexes []int, isSelected func(index int) bool) (selected []catalog.Object) {
