@@ -29,6 +29,12 @@ What remains is the blocks that hold a copy, once. Digests instead of rows would
 
 Until cluster version 3, earlier copies stay in their unchecked objects. Results are exact, and counts of those objects are slower.
 
+## Unchecked runs beside slices
+
+Rounds checked what a large tenant had sent through level 0. Without them, those runs and its late entries would stay unchecked until their day ends, and each count
+would probe the slices for them. A background pass now checks them after 20 minutes, if their day has slices. That costs one probe for each pass, which one count
+would also pay. It was tested, but not measured at full size. A step also skips the young slices, which would otherwise fill its list of 16,384 objects for three hours.
+
 ## What a join must do
 
 `BenchmarkJoinedSlices`: 48 slices of 32 MiB, a million lines without a burst, and 20 cold searches of each kind. Each cell has GETs and MB. Those of a

@@ -101,6 +101,8 @@ type tenantCompaction struct {
 	isForced      bool
 	// needsSecondPass is set if the final merges or a split leave unchecked objects.
 	needsSecondPass bool
+	// hasSlices has the days in which the pass has seen a young slice.
+	hasSlices map[int64]bool
 	// refused, if not nil, began a step whose epoch garbage collection has closed.
 	refused *catalog.Transaction
 }
@@ -115,7 +117,7 @@ func (c *Compactor) CompactTenantAsOf(ctx context.Context, tenant string, mode M
 ) error {
 	pass := tenantCompaction{
 		Compactor: c, tenant: tenant, retained: model.AllTime, deletionDelay: deletionDelay, isForced: mode == Forced,
-		requestTime: requestTime,
+		requestTime: requestTime, hasSlices: map[int64]bool{},
 	}
 	if err := c.RunExclusively(ctx, tenant, mode, pass.run); err != nil {
 		return fmt.Errorf("compact tenant %q: %w", tenant, err)
@@ -192,6 +194,9 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		if err != nil {
 			return false, nil, err
 		}
+		if p.skipYoungSlice(&object) {
+			continue
+		}
 		day := merge.GetDay(object.Section.TimeRange.Max)
 		if summaries[day] == nil {
 			summaries[day] = map[uint64]catalog.Object{}
@@ -220,6 +225,9 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 func (p *tenantCompaction) selectRuns(runs []merge.SortedRun, day int64) (selected []merge.SortedRun, isFinal bool) {
 	if p.isForced {
 		return selectFinalRuns(runs, p.retained), true
+	}
+	if unchecked := p.selectUncheckedRuns(runs); p.hasSlices[day] && len(unchecked) > 0 {
+		return unchecked, true
 	}
 	return selectBackgroundRuns(runs, day, p.startTime, p.config.Interval)
 }
@@ -273,6 +281,9 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 	for object, err := range transaction.ScanObjects(ctx, filter) {
 		if err != nil {
 			return false, err
+		}
+		if p.skipYoungSlice(&object) {
+			continue
 		}
 		// Any subset of a sorted run is sorted too, so a partial listing is a valid input.
 		objects = append(objects, object)

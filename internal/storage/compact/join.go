@@ -27,8 +27,11 @@ func (p *tenantCompaction) isJoinDue(run merge.SortedRun) bool {
 }
 
 func (p *tenantCompaction) hasReachedJoinAge(run merge.SortedRun) bool {
-	cutoff := p.startTime.Add(-sliceLifetime * p.config.Interval)
-	return !p.isForced && !run.CreatedAt.After(p.startTime) && run.TimeRange.Max <= cutoff.UnixNano()
+	return !p.isForced && !run.CreatedAt.After(p.startTime) && run.TimeRange.Max <= p.getJoinCutoff()
+}
+
+func (p *tenantCompaction) getJoinCutoff() int64 {
+	return p.startTime.Add(-sliceLifetime * p.config.Interval).UnixNano()
 }
 
 // PlanJoins divides objects into groups of at most maxBytes, whose members are close in time and start at nearby

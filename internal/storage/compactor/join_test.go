@@ -54,3 +54,22 @@ func TestJoinCombinesSmallBlocksIntoObjectsByService(t *testing.T) {
 		f.requireKinds(4*sliceCount*entryCount, 0, 0)
 	})
 }
+
+func TestBackgroundPassChecksTheLevel0EntriesOfATenantWithSlicesAndRewritesNoSlice(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Hour)
+		f.flusher.budget.ObjectBytes = 32 << 20
+		resent := f.newServicesRecord(10, "a")
+		requireNoError(t, f.publishSlice(resent, f.newServicesRecord(2500, "b")))
+		slice := f.listObjects(largeTenant)[0]
+		f.publishRecords(resent, f.newServicesRecord(5, "c"))
+		f.publishRecords(f.newServicesRecord(1, "c"))
+		for _, expected := range [][]int64{{2510, 0, 16}, {2516, 0, 0}} {
+			time.Sleep(15 * time.Minute)
+			requireNoError(t, f.flusher.Maintain(t.Context()))
+			f.requireKinds(expected...)
+		}
+		objects := f.listObjects(largeTenant)
+		require.Equal(t, true, slices.ContainsFunc(objects, func(object catalog.Object) bool { return object.ID == slice.ID }))
+	})
+}
