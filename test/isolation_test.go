@@ -87,6 +87,7 @@ var isolationCases = map[string]isolationCase{
 	"detected_fields":                  newReadCase(allStreams, "ownfield"),
 	"detected_field/{name}/values":     newReadCase(allStreams, `["ownvalue"]`),
 	"patterns":                         newReadCase(allStreams, ownLine, `,1]],"regexp":"^ownfield=ownvalue$"}]`),
+	"ingestion_rules/preview":          newReadCase(`rules=[{action: drop, query: '{}'}]`, ownLine, `{"lines":1,"bytes":17}`),
 	"format_query":                     newReadCase(allStreams, "service_name"),
 	"drilldown-limits":                 newReadCase("", `"retention_period":"30d"`),
 	"rules":                            newReadCase("", "ownAlert"),
