@@ -57,6 +57,26 @@ func TestFailedReadAtATakeoverDoesNotResetFor(t *testing.T) {
 	})
 }
 
+func TestQuietGroupCostsNoRequestAndItsTakeoverOneGet(t *testing.T) {
+	runCluster(t, func(time.Time) []string { return nil }, func(c *testCluster) {
+		c.storeGroup(newGroupWithInterval(testInterval))
+		time.Sleep(time.Minute)
+		var getCount atomic.Int64
+		c.store.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+			if strings.HasPrefix(key, alertsPrefix) && (getCount.Add(1) > 1 || operation != bucket.OperationGet) {
+				c.t.Errorf("unexpected request: %v %s", operation, key)
+			}
+			return apply()
+		})
+		c.nodes[2].stop()
+		time.Sleep(10 * time.Minute)
+		require.Equal(c.t, 0, getCount.Load())
+		c.nodes[0].stop()
+		time.Sleep(10 * time.Minute)
+		require.Equal(c.t, 1, getCount.Load())
+	})
+}
+
 func TestUnchangedPendingAlertsAreStoredOncePerSaveInterval(t *testing.T) {
 	runCluster(t, listOnePod, func(c *testCluster) {
 		group := newGroupWithInterval(time.Second)

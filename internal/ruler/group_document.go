@@ -241,7 +241,8 @@ func (g groupAlerts) summarize() (summary alertSummary) {
 	var text []byte
 	for ruleKey, alerts := range g {
 		for labels, alert := range alerts {
-			text = fmt.Appendln(text[:0], ruleKey, labels, alert.State, alert.ActiveAt.UnixNano(), alert.KeepFiringSince.Unix())
+			text = fmt.Appendln(text[:0], ruleKey, labels, alert.State,
+				alert.ActiveAt.UnixNano(), alert.KeepFiringSince.Unix())
 			summary.stateDigest += xxh3.Hash(text)
 			summary.size += alert.measureBytes()
 			if alert.State == stateFiring {

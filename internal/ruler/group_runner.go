@@ -29,7 +29,8 @@ const (
 
 type groupID struct{ namespace, name string }
 
-// groupRunner evaluates one version of a group. Its workers commit and send the results, so no evaluation waits for them.
+// groupRunner evaluates one version of a group. Its workers commit and send the results, so no evaluation waits for
+// them.
 type groupRunner struct {
 	*tenantRunner
 	*groupResources
@@ -140,7 +141,8 @@ func (t *tenantRunner) newGroupRunner(id groupID, group Group, resources *groupR
 	g.text, g.successCounts = describeText(group), make([]int, len(group.Rules))
 	g.ruleDurations = make([][2]time.Duration, len(group.Rules))
 	for index, rule := range group.Rules {
-		g.queryHashes = append(g.queryHashes, xxh3.HashStringSeed(g.ruleKeys[index]+rule.Expression, uint64(group.QueryOffset)))
+		hash := xxh3.HashStringSeed(g.ruleKeys[index]+rule.Expression, uint64(group.QueryOffset))
+		g.queryHashes = append(g.queryHashes, hash)
 	}
 	g.retainText()
 	g.workers.logger = t.config.Logger.With("tenant", t.tenant, "namespace", id.namespace, "group", id.name)
@@ -149,13 +151,14 @@ func (t *tenantRunner) newGroupRunner(id groupID, group Group, resources *groupR
 	return g
 }
 
-// inheritDurations takes over the measurements of previous, which has stopped and has the same interval. Without them, an overloaded
-// group performs none of its skipped evaluations until it has completed two further ones.
+// inheritDurations takes over the measurements of previous, which has stopped and has the same interval. Without them,
+// an overloaded group performs none of its skipped evaluations until it has completed two further ones.
 func (g *groupRunner) inheritDurations(previous *groupRunner) {
 	g.durations, g.canceledDuration = previous.durations, previous.canceledDuration
 	for index, hash := range g.queryHashes {
 		if previousIndex := slices.Index(previous.queryHashes, hash); previousIndex >= 0 {
-			g.ruleDurations[index], g.successCounts[index] = previous.ruleDurations[previousIndex], previous.successCounts[previousIndex]
+			g.ruleDurations[index] = previous.ruleDurations[previousIndex]
+			g.successCounts[index] = previous.successCounts[previousIndex]
 		}
 	}
 }

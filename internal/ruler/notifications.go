@@ -159,7 +159,8 @@ func (s *alertSender) sendBatches(ctx context.Context, o *outbox, notifications 
 //
 // Alertmanager ignores an alert that it receives only as resolved, so an undelivered one is sent as firing although it
 // has ended. Its resolution follows once the acknowledgment is committed, after which no owner sends it as firing.
-func (s *alertSender) listNotifications(o *outbox, state groupDocument) (notifications []notification, _ map[string]delivery) {
+func (s *alertSender) listNotifications(o *outbox, state groupDocument,
+) (notifications []notification, _ map[string]delivery) {
 	now, resolutions := s.config.Clock.Now().UTC(), maps.Clone(state.Resolutions)
 	s.isHolding = s.mustHoldResolutions(o)
 	// Alertmanager knows an alert only by its labels, which may fire in another group.

@@ -28,6 +28,8 @@ const (
 	outagePollInterval    = 500 * time.Millisecond
 )
 
+var errLateResponse = errors.New("the bucket has answered after the timeout, as if this node had been paused")
+
 // outbox is the document of one group during one epoch, from its load until another writer replaces it. It is safe for
 // concurrent use. The package comment has the protocol.
 type outbox struct {
@@ -54,7 +56,7 @@ type outboxStatus struct {
 	attemptCount int
 	// confirmed describes the last successful attempt. Its attempt is 0 before the first commit of this epoch.
 	confirmed confirmation
-	// failureCount counts the attempts since confirmed, of which the first one began at failureTime.
+	// failureCount counts the attempts since the last answer of the bucket, of which the first one began at failureTime.
 	failureCount int
 	failureTime  time.Time
 	// attemptDone is closed at the end of the next attempt.
@@ -86,8 +88,8 @@ func (s *outboxStatus) needsAttempt() bool {
 	return !s.isLost && (s.needsConfirmation || s.state.Revision != s.storedRevision)
 }
 
-// sendOutboxRequest calls send within the tenant's limit on parallel requests. A response after outboxTimeout, as after
-// a pause of the node, is an error.
+// sendOutboxRequest calls send within the tenant's limit on parallel requests. A response after outboxTimeout
+// confirms nothing.
 func (g *groupRunner) sendOutboxRequest(ctx context.Context, send func(context.Context) error) error {
 	deadline := time.Now().Add(outboxTimeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -97,8 +99,9 @@ func (g *groupRunner) sendOutboxRequest(ctx context.Context, send func(context.C
 	}
 	defer g.requestSlots.Release(1)
 	err := send(ctx)
-	if time.Now().After(deadline) {
-		return context.DeadlineExceeded
+	isAnswered := err == nil || errors.Is(err, bucket.ErrNotModified) || errors.Is(err, bucket.ErrConditionFailed)
+	if isAnswered && time.Now().After(deadline) {
+		return errLateResponse
 	}
 	return err
 }
@@ -112,7 +115,8 @@ type storedDocument struct {
 
 // readDocumentChange fails with bucket.ErrNotModified if the group's object has knownETag. The object has no version
 // marker, since evaluation must continue if it is lost.
-func (g *groupRunner) readDocumentChange(ctx context.Context, knownETag bucket.ETag) (stored storedDocument, err error) {
+func (g *groupRunner) readDocumentChange(ctx context.Context, knownETag bucket.ETag,
+) (stored storedDocument, err error) {
 	err = g.sendOutboxRequest(ctx, func(ctx context.Context) error {
 		data, etag, err := g.config.Bucket.Get(ctx, g.key, knownETag)
 		if stored.etag = etag; err == nil {
@@ -165,6 +169,9 @@ func (g *groupRunner) commitOutbox(ctx context.Context) (time.Duration, error) {
 		if err == nil {
 			s.confirmed = confirmation{state, attempt, time.Now()}
 			s.storedRevision, s.needsConfirmation, s.failureCount = state.Revision, false, 0
+		} else if errors.Is(err, errLateResponse) || errors.Is(err, bucket.ErrConditionFailed) {
+			// The bucket answers, so this is no outage.
+			s.failureCount = 0
 		} else if s.failureCount++; s.failureCount == 1 {
 			s.failureTime = startTime
 		}

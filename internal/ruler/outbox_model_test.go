@@ -99,12 +99,14 @@ type modelNode struct {
 
 func newModelGroup() Group {
 	return Group{Name: "g", Interval: prometheusmodel.Duration(modelInterval), Rules: []Rule{
-		{Alert: "A", Expression: "pods", For: prometheusmodel.Duration(modelInterval)}, {Record: "lines", Expression: "pods"},
+		{Alert: "A", Expression: "pods", For: prometheusmodel.Duration(modelInterval)},
+		{Record: "lines", Expression: "pods"},
 	}}
 }
 
 // runModel calls run once the first evaluation is committed, and then checks what the receivers have.
-func runModel(t *testing.T, seed uint64, intervalCount int, run func(*outboxModel, *modelNode) []*modelNode) (trace []string) {
+func runModel(t *testing.T, seed uint64, intervalCount int, run func(*outboxModel, *modelNode) []*modelNode,
+) (trace []string) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &outboxModel{
 			t: t, random: rand.New(rand.NewPCG(seed, 0)), store: buckettest.NewMemory(), isCommitted: map[string]bool{},
@@ -158,11 +160,13 @@ func (m *outboxModel) startNode() *modelNode {
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(m.t.Context())
 	n.runner = g
-	n.startWriter(ctx, "evaluator", g.lossSignal, func(ctx context.Context) (time.Duration, error) { return g.advance(ctx), nil })
+	n.startWriter(ctx, "evaluator", g.lossSignal,
+		func(ctx context.Context) (time.Duration, error) { return g.advance(ctx), nil })
 	n.startWriter(ctx, "committer", g.workers.signals[workerID{operation: operationCommit}], g.commitOutbox)
 	for _, baseURL := range r.getAlertmanagerURLs("acme") {
 		sender := &alertSender{groupRunner: g, baseURL: baseURL, receiver: getReceiverID(baseURL)}
-		n.startWriter(ctx, baseURL.Host, g.workers.signals[workerID{operationSendAlerts, baseURL.String()}], sender.sendAlerts)
+		n.startWriter(ctx, baseURL.Host, g.workers.signals[workerID{operationSendAlerts, baseURL.String()}],
+			sender.sendAlerts)
 	}
 	endpoint := &url.URL{Scheme: "http", Host: "samples"}
 	n.startWriter(ctx, endpoint.Host, g.workers.signals[workerID{operationSendSamples, endpoint.String()}],
@@ -221,7 +225,8 @@ func (n *modelNode) Get(ctx context.Context, key string, cached bucket.ETag) (da
 	return data, etag, err
 }
 
-func (n *modelNode) PutIf(ctx context.Context, key string, data []byte, expected bucket.ETag) (etag bucket.ETag, _ error) {
+func (n *modelNode) PutIf(ctx context.Context, key string, data []byte, expected bucket.ETag,
+) (etag bucket.ETag, _ error) {
 	err := n.sendRequest(ctx, "PUT", func() (err error) {
 		if etag, err = n.Bucket.PutIf(context.Background(), key, data, expected); err == nil {
 			n.model.recordCommit(data)
@@ -254,7 +259,8 @@ func (n *modelNode) runQuery(ctx context.Context, _, _ string, instant time.Time
 		for _, pod := range slices.Sorted(maps.Keys(m.isPresent[index])) {
 			m.queryCount++
 			point := logql.Point{Timestamp: instant.UnixNano(), Value: float64(m.queryCount)}
-			result.Series = append(result.Series, logql.Series{Labels: model.Labels{{Name: "pod", Value: pod}}, Points: []logql.Point{point}})
+			result.Series = append(result.Series, logql.Series{Labels: model.Labels{{Name: "pod", Value: pod}},
+				Points: []logql.Point{point}})
 		}
 	}
 	return result, err
@@ -344,12 +350,15 @@ func (m *outboxModel) takeStep() *modelStep {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	ready := slices.DeleteFunc(slices.Clone(m.blocked), func(step *modelStep) bool {
-		return !step.node.isStopped && time.Now().Before(getLatestTime(step.node.resumeTimes[""], step.node.resumeTimes[step.writer]))
+		return !step.node.isStopped &&
+			time.Now().Before(getLatestTime(step.node.resumeTimes[""], step.node.resumeTimes[step.writer]))
 	})
 	if len(ready) == 0 {
 		return nil
 	}
-	slices.SortFunc(ready, func(a, b *modelStep) int { return cmp.Or(a.node.index-b.node.index, cmp.Compare(a.writer, b.writer)) })
+	slices.SortFunc(ready, func(a, b *modelStep) int {
+		return cmp.Or(a.node.index-b.node.index, cmp.Compare(a.writer, b.writer))
+	})
 	return ready[m.random.IntN(len(ready))]
 }
 
@@ -372,7 +381,8 @@ func (m *outboxModel) runUntil(deadline time.Time, injectFault func(*modelStep) 
 			isReleased, err = injectFault(step)
 		}
 		if isReleased {
-			m.trace = append(m.trace, fmt.Sprint(time.Since(m.startTime), " ", step.node.index, " ", step.writer, " ", step.name, " ", err))
+			m.trace = append(m.trace, fmt.Sprint(time.Since(m.startTime), " ",
+				step.node.index, " ", step.writer, " ", step.name, " ", err))
 			m.releaseStep(step, err)
 		}
 	}
@@ -396,7 +406,8 @@ func (m *outboxModel) stopNode(node *modelNode) {
 
 // failStep fails a request, but no query, and not so often that the owner assumes an outage of the bucket.
 func failStep(step *modelStep) error {
-	if o := step.node.runner.outbox.Load(); step.name == "step" || step.name == "query" || o != nil && o.getStatus().failureCount > 0 {
+	if o := step.node.runner.outbox.Load(); step.name == "step" || step.name == "query" ||
+		o != nil && o.getStatus().failureCount > 0 {
 		return nil
 	}
 	return errInjected
@@ -446,7 +457,8 @@ func runRandomModel(t *testing.T, seed uint64) (trace []string) {
 	return runModel(t, seed, intervalCount, func(m *outboxModel, first *modelNode) []*modelNode {
 		nodes := []*modelNode{first}
 		injectFault := func(step *modelStep) (bool, error) {
-			duration := time.Duration(m.random.Int64N(int64([]time.Duration{modelShortPause, modelPauseDuration}[m.random.IntN(2)])))
+			maxDuration := []time.Duration{modelShortPause, modelPauseDuration}[m.random.IntN(2)]
+			duration := time.Duration(m.random.Int64N(int64(maxDuration)))
 			switch draw := m.random.IntN(200); {
 			case draw < 8:
 				return true, failStep(step)
@@ -472,7 +484,12 @@ func runRandomModel(t *testing.T, seed uint64) (trace []string) {
 }
 
 func TestOutboxModelWithRandomFaults(t *testing.T) {
+	// In seed 687, a node is paused in four successive requests, which is no outage of the bucket.
+	seeds := []uint64{687}
 	for seed := range uint64(*modelSeedCount) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			runRandomModel(t, seed)

@@ -29,9 +29,10 @@ const (
 // The tenant reads these errors, so they do not name the operator's URL.
 var (
 	errNoRemoteWrite = errors.New("the samples are discarded, because the operator has not set --remote-write-url")
-	errHeldSamples   = errors.New("the samples are discarded, because the operator has not confirmed the restore of this cluster")
-	errRemoteWrite   = errors.New("the remote-write receiver did not accept the samples; the node's log has the cause")
-	errSampleBytes   = fmt.Errorf("the samples are discarded, because the group's samples exceed %d bytes", maxAccountBytes)
+	errHeldSamples   = errors.New(
+		"the samples are discarded, because the operator has not confirmed the restore of this cluster")
+	errRemoteWrite = errors.New("the remote-write receiver did not accept the samples; the node's log has the cause")
+	errSampleBytes = fmt.Errorf("the samples are discarded, because the group has over %d bytes", maxAccountBytes)
 )
 
 // recording is the result of a recording rule at Time.
@@ -80,7 +81,8 @@ func (g *groupRunner) evaluateRecordingRules(ctx context.Context, rules []Rule, 
 	if len(previous)+len(recordings) == 0 {
 		return func(*groupDocument) {}
 	}
-	for _, body := range encodeStalenessMarkers(previous, recordings, evaluationTime.Add(-time.Duration(g.group.QueryOffset))) {
+	timestamp := evaluationTime.Add(-time.Duration(g.group.QueryOffset))
+	for _, body := range encodeStalenessMarkers(previous, recordings, timestamp) {
 		requests = append(requests, sampleRequest{Body: body})
 	}
 	receivers, now := g.listReceiverIDs(g.getRemoteWriteURLs(g.tenant)), g.config.Clock.Now().UTC()
@@ -91,7 +93,8 @@ func (g *groupRunner) evaluateRecordingRules(ctx context.Context, rules []Rule, 
 }
 
 // encodeSamples returns the bodies of the requests for series, or an error if they exceed maxBytes.
-func (g *groupRunner) encodeSamples(ctx context.Context, rule Rule, series []logql.Series, maxBytes int) (bodies [][]byte, _ error) {
+func (g *groupRunner) encodeSamples(ctx context.Context, rule Rule, series []logql.Series, maxBytes int,
+) (bodies [][]byte, _ error) {
 	if len(g.getRemoteWriteURLs(g.tenant)) == 0 {
 		return nil, errNoRemoteWrite
 	} else if !g.isDeliveryAllowed.Load() {
@@ -113,8 +116,10 @@ func (g *groupRunner) encodeSamples(ctx context.Context, rule Rule, series []log
 	return bodies, nil
 }
 
-// encodeWriteRequest returns a compressed WriteRequest with a prefix of series, and adds the hashes of its label sets to isSeen.
-func encodeWriteRequest(tenant string, rule Rule, series []logql.Series, isSeen map[xxh3.Uint128]bool) (body []byte, rest []logql.Series, _ error) {
+// encodeWriteRequest returns a compressed WriteRequest with a prefix of series, and adds the hashes of its label sets
+// to isSeen.
+func encodeWriteRequest(tenant string, rule Rule, series []logql.Series, isSeen map[xxh3.Uint128]bool,
+) (body []byte, rest []logql.Series, _ error) {
 	var request, encodedLabels []byte
 	for ; len(series) > 0 && len(request) < writeRequestBytes; series = series[1:] {
 		item := series[0]
@@ -125,14 +130,16 @@ func encodeWriteRequest(tenant string, rule Rule, series []logql.Series, isSeen 
 		labels := model.LabelsFromMap(addTenantLabel(values, tenant))
 		encodedLabels = encodedLabels[:0]
 		for _, label := range labels {
-			encodedLabels = appendField(encodedLabels, 1, appendField(appendField(nil, 1, []byte(label.Name)), 2, []byte(label.Value)))
+			encodedLabel := appendField(appendField(nil, 1, []byte(label.Name)), 2, []byte(label.Value))
+			encodedLabels = appendField(encodedLabels, 1, encodedLabel)
 		}
 		hash := xxh3.Hash128(encodedLabels)
 		if isSeen[hash] {
 			return nil, nil, newDuplicateError(labels.String())
 		}
 		isSeen[hash] = true
-		request = appendTimeSeries(request, encodedLabels, math.Float64bits(item.Points[0].Value), time.Unix(0, item.Points[0].Timestamp))
+		point := item.Points[0]
+		request = appendTimeSeries(request, encodedLabels, math.Float64bits(point.Value), time.Unix(0, point.Timestamp))
 	}
 	return compressRequest(request), series, nil
 }
@@ -151,7 +158,8 @@ func appendField(message []byte, number protowire.Number, value []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(message, number, protowire.BytesType), value)
 }
 
-// encodeStalenessMarkers returns the requests that end, at timestamp, each series of previous that no rule of current has.
+// encodeStalenessMarkers returns the requests that end, at timestamp, each series of previous that no rule of current
+// has.
 func encodeStalenessMarkers(previous, current map[string]recording, timestamp time.Time) (bodies [][]byte) {
 	isSeen := map[xxh3.Uint128]bool{}
 	visitSeries(current, func(encodedLabels []byte) { isSeen[xxh3.Hash128(encodedLabels)] = true })

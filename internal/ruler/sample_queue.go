@@ -33,7 +33,8 @@ func (d *groupDocument) addSamples(requests []sampleRequest, receivers []string,
 	d.increaseRevision()
 	for index := range requests {
 		request := &requests[index]
-		request.delivery, request.Index, request.ExpiresAt = delivery{d.Revision, receivers}, index, now.Add(maxUndeliveredAge)
+		request.delivery, request.Index = delivery{d.Revision, receivers}, index
+		request.ExpiresAt = now.Add(maxUndeliveredAge)
 	}
 	d.Samples = slices.Concat(d.Samples, requests)
 }
@@ -100,7 +101,8 @@ func (g *groupRunner) hasFailed(failure sampleFailure) bool {
 func (g *groupRunner) sendSamples(ctx context.Context, endpoint *url.URL) (time.Duration, error) {
 	o, receiver := g.outbox.Load(), getReceiverID(endpoint)
 	status := o.getStatus()
-	index := slices.IndexFunc(status.state.Samples, func(request sampleRequest) bool { return request.isAwaitedBy(receiver) })
+	isAwaited := func(request sampleRequest) bool { return request.isAwaitedBy(receiver) }
+	index := slices.IndexFunc(status.state.Samples, isAwaited)
 	if index < 0 || status.isLost || !containsURL(g.getRemoteWriteURLs(g.tenant), endpoint) {
 		return noRepetition, nil
 	}

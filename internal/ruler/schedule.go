@@ -22,8 +22,8 @@ func (g *groupRunner) getFollowingTime(instant time.Time) time.Time {
 	return g.getEvaluationTime(instant).Add(g.group.getInterval())
 }
 
-// getOverloadDuration returns the duration of an evaluation if the last two have exceeded the interval, and otherwise 0.
-// Such a group could never catch up.
+// getOverloadDuration returns the duration of an evaluation if the last two have exceeded the interval, and otherwise
+// 0. Such a group could never catch up.
 func (g *groupRunner) getOverloadDuration() time.Duration {
 	if duration := min(g.durations[0], g.durations[1]); duration > g.group.getInterval() {
 		return duration
@@ -56,10 +56,12 @@ func (g *groupRunner) getNextTime(now time.Time) (_ time.Time, isDue bool) {
 	case g.needsRepetition && previous.After(windowStart) && g.lacksRecordingAt(previous):
 		return previous, true
 	}
-	return slices.MinFunc([]time.Time{latest, g.getFollowingTime(getLatestTime(previous, windowStart))}, time.Time.Compare), true
+	following := g.getFollowingTime(getLatestTime(previous, windowStart))
+	return slices.MinFunc([]time.Time{latest, following}, time.Time.Compare), true
 }
 
-// lacksRecordingAt reports whether a recording rule has no samples of evaluationTime, which are committed after its alerts.
+// lacksRecordingAt reports whether a recording rule has no samples of evaluationTime, which are committed after its
+// alerts.
 func (g *groupRunner) lacksRecordingAt(evaluationTime time.Time) bool {
 	for index, rule := range g.group.Rules {
 		if rule.Record != "" && !g.state.Recordings[g.ruleKeys[index]].Time.Equal(evaluationTime) {

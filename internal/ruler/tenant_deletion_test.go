@@ -5,7 +5,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
@@ -144,4 +146,27 @@ func TestEvaluatorThatHasMissedADeletionDropsTheAlertsOfTheGroup(t *testing.T) {
 	require.NoError(t, e.ruler.deleteGroups(t.Context(), "acme", "shop", ""))
 	e.storeExampleGroup()
 	require.Equal(t, "ok pending", e.evaluate(runner, 4, "a"))
+}
+
+// Labels can hold the text of a line, which a delete request may have removed since.
+func TestEndedAlertsAndSeriesLeaveTheBucket(t *testing.T) {
+	var endTime atomic.Pointer[time.Time]
+	runCluster(t, listPodUntil(&endTime), func(c *testCluster) {
+		c.hungReceivers["second.invalid"].set(true)
+		c.storeGroup(newModelGroup())
+		time.Sleep(time.Minute)
+		endTime.Store(new(time.Now()))
+		readState := func() groupDocument {
+			data, _, err := c.store.Get(c.t.Context(), formatAlertsKey("acme", groupID{"shop", "g"}), "")
+			require.NoError(c.t, err)
+			state, _, err := decodeGroupDocument(data)
+			require.NoError(c.t, err)
+			return state
+		}
+		time.Sleep(maxUndeliveredAge - time.Minute)
+		require.Equal(c.t, 1, len(readState().Undelivered))
+		time.Sleep(2*time.Minute + maxCleanupDelay)
+		state := readState()
+		require.Equal(c.t, 0, len(state.Rules)+len(state.Undelivered)+len(state.Resolutions)+len(state.Recordings)+len(state.Samples))
+	})
 }

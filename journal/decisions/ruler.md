@@ -1,5 +1,7 @@
 # The ruler
 
+[The outbox](rule-outbox.md) has since replaced the standby copies and replays of this entry.
+
 A node's failure must neither drop an alert nor reset its `for`, with 1,000 nodes and 30,000 tenants. The request counts below are arithmetic.
 
 | Question | Rejected | Chosen |

@@ -119,4 +119,8 @@ func TestRulesReachAlertmanagerAndPrometheusThroughTheLossOfTheirNode(t *testing
 	}
 	pushAndWaitForSample(3)
 	waitForResponse(alertsURL, "status 200\n[]")
+
+	// Without a staleness marker, Prometheus would return the ended series for 5 minutes.
+	sendUntilResponse(t, http.MethodPost, nodeURL+"/loki/api/v1/rules/shop", strings.ReplaceAll(ruleGroup, `"error"`, `"absent"`), "status 202")
+	waitForResponse("http://"+prometheus+"/api/v1/query?query=checkout:errors:count1h", `"result":[]`)
 }
