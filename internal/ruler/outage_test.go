@@ -94,8 +94,16 @@ func TestTakeoverWaitsForTheEndOfAnOutageAndContinuesTheAlerts(t *testing.T) {
 	})
 }
 
+// The offsets cover both orders of the owner's next commit and the other node's next load.
 func TestFailbackWaitsForTheEndOfAnOutage(t *testing.T) {
+	for offset := time.Duration(0); offset < loadRetryInterval; offset += 250 * time.Millisecond {
+		runFailbackInOutage(t, time.Minute+offset)
+	}
+}
+
+func runFailbackInOutage(t *testing.T, remainingOutage time.Duration) {
 	runCluster(t, listPodOfEvaluation, func(c *testCluster) {
+		c.isBucketRefusing.Store(true)
 		group := newGroupWithInterval(testInterval)
 		c.storeGroup(group)
 		time.Sleep(time.Minute)
@@ -105,9 +113,9 @@ func TestFailbackWaitsForTheEndOfAnOutage(t *testing.T) {
 		c.setOutage(true)
 		time.Sleep(time.Minute)
 		c.nodes[0].pause.set(false)
-		time.Sleep(alertLifetime)
+		time.Sleep(remainingOutage)
 		c.setOutage(false)
-		time.Sleep(alertLifetime)
+		time.Sleep(2 * time.Minute)
 		c.requireEachAlertOnce(instant, testInterval)
 		require.Equal(c.t, 0, len(*c.nodes[1].ruler.Load().runners.Load()))
 	})

@@ -437,6 +437,8 @@ func TestOutboxModelWithAFaultAtEachStep(t *testing.T) {
 						case "paused node":
 							first.resumeTimes[""] = time.Now().Add(modelPauseDuration)
 						case "crash":
+							// The next evaluation is due at the takeover.
+							nodes[1].resumeTimes[""] = time.Now().Add(modelInterval)
 							m.stopNode(first)
 							nodes = nodes[1:]
 						default:
