@@ -54,3 +54,9 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 - A tenant whose rule saturates every core doubles the median latency of other pushes. A cap on the slots of class `HeavyPush` for such a tenant would be the next step.
 - The daily limit and the rules have run on 3 or 4 nodes only. A new coordinator of a limited tenant reads one counter object of each process, with a growing interval.
 - Only an operator sets rules. A tenant's own token cannot, and a selector still cannot limit a token's pushes.
+
+## Rules ([outbox](decisions/rule-outbox.md))
+
+- Not measured: whether 1,000 alert rules on a bursting tenant all fire within 90 s. Rules queue at the gate, but share no scan.
+- Rule groups take 24 KiB each from the cache, and nothing limits them once that is empty.
+- An owner that fails while it sends from memory leaves its successor to repeat up to 30 s of alerts and samples.
