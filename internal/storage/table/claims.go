@@ -131,7 +131,7 @@ func (t *Table) claimGroup(own *claim, group rowGroup, kinds []Kind) []Kind {
 	defer set.mutex.Unlock()
 	value := t.addHolder(set, &own.holder)
 	for index := range group.countRows() {
-		digest, level := group.getRow(index)
+		digest, level := set.getRow(group, index)
 		kind := KindNew
 		empty := set.visitSlots(digest, func(found *slot) {
 			if other := set.holders[found.getValue()]; other.isClaimed() || t.current.listsHolder(other) {

@@ -105,7 +105,7 @@ func (t *Table) findCommittedRows(r *root, group rowGroup, kinds []Kind) []Kind 
 	}
 	defer set.mutex.Unlock()
 	for index := range group.countRows() {
-		digest, level := group.getRow(index)
+		digest, level := set.getRow(group, index)
 		kind := KindNew
 		set.visitSlots(digest, func(found *slot) {
 			if r.listsHolder(set.holders[found.getValue()]) {
@@ -125,7 +125,7 @@ func (t *Table) addUncommittedRows(running *count, group rowGroup, kinds []Kind,
 		if kind != KindNew {
 			continue
 		}
-		digest, level := group.getRow(index)
+		digest, level := set.getRow(group, index)
 		sourceIndex := int(binary.LittleEndian.Uint32(sourceIndexes[4*index:]))
 		if found, _ := set.findSlot(digest, set.getFirstIndex(digest)); found.tag == 0 {
 			set.setSlot(found, newSlot(digest, level, sourceIndex))

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"ringlog/internal/model"
+	"ringlog/internal/prefetch"
 )
 
 const (
@@ -39,8 +40,6 @@ type rowSet struct {
 	usedCount  int
 	// publishedCount is a recent usedCount, which needs no lock.
 	publishedCount atomic.Int64
-	// prefetchedTags keeps the compiler from removing the reads of prefetchSlots.
-	prefetchedTags uint32
 	// holders is indexed by the values of the slots. The set of a count has none.
 	holders []*holder
 }
@@ -82,12 +81,17 @@ func (s *rowSet) setSlot(target *slot, row slot) {
 
 func (s *rowSet) hasRoom(addedCount int) bool { return 4*(s.usedCount+addedCount) < 3*len(s.slots) }
 
-// prefetchSlots reads the first slot of each row of group. The reads are independent, so their cache misses overlap.
-func (s *rowSet) prefetchSlots(group rowGroup) {
-	for index := range group.countRows() {
-		digest, _ := group.getRow(index)
-		s.prefetchedTags |= s.slots[s.getFirstIndex(digest)].tag
+// getRow returns a row of group, and starts to load the slots of a later one. Loading those of a whole group first
+// would evict them again if it is large.
+func (s *rowSet) getRow(group rowGroup, index int) (*Digest, model.Level) {
+	// A probe for an absent digest visits several slots.
+	const rowDistance, probeSlotCount = 8, 6
+	if index+rowDistance < group.countRows() {
+		digest, _ := group.getRow(index + rowDistance)
+		slots := s.slots[s.getFirstIndex(digest):]
+		prefetch.LoadElements(slots[:min(len(slots), probeSlotCount)])
 	}
+	return group.getRow(index)
 }
 
 // growSlots makes room for addedCount rows, and returns the growth of s in bytes. It omits the rows of dropped holders.

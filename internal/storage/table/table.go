@@ -278,7 +278,6 @@ func (t *Table) lockSet(sets map[int64]*rowSet, group rowGroup, isAdding bool) *
 		t.byteCount.Add(set.growSlots(group.countRows(), int(expectedCount)))
 	}
 	set.publishedCount.Store(int64(set.usedCount))
-	set.prefetchSlots(group)
 	return set
 }
 
@@ -333,7 +332,7 @@ func (t *Table) indexGroup(h *holder, group rowGroup) {
 	defer set.mutex.Unlock()
 	value := t.addHolder(set, h)
 	for index := range group.countRows() {
-		digest, level := group.getRow(index)
+		digest, level := set.getRow(group, index)
 		var replaced *slot
 		target := set.visitSlots(digest, func(found *slot) {
 			if other := set.holders[found.getValue()]; other == h || other.isDropped || h.claim != nil && other == &h.claim.holder {

@@ -154,7 +154,7 @@ func (v *validation) validateObject(h *holder, sliceIndex int, result *finding) 
 
 // validateCheckedRow enforces I13 for a row of own.
 func (v *validation) validateCheckedRow(set *rowSet, group rowGroup, index int, own *holder, result *finding) {
-	digest, _ := group.getRow(index)
+	digest, _ := set.getRow(group, index)
 	set.visitSlots(digest, func(found *slot) {
 		other := set.holders[found.getValue()]
 		if other == own {
@@ -170,7 +170,7 @@ func (v *validation) validateCheckedRow(set *rowSet, group rowGroup, index int, 
 
 // validateSpareRow enforces I14. The holder needs the same level, since a count omits the spare copy.
 func (v *validation) validateSpareRow(set *rowSet, group rowGroup, index int, result *finding) {
-	digest, level := group.getRow(index)
+	digest, level := set.getRow(group, index)
 	isInRoot, holderIndex := false, -1
 	set.visitSlots(digest, func(found *slot) {
 		other := set.holders[found.getValue()]
