@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ringlog/internal/sched/stack"
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
@@ -103,6 +104,7 @@ func (b *remoteBucket) runAttempt(ctx context.Context, operation Operation, size
 	}
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	stack.GrowLarge() // The middleware of an SDK is over a hundred calls deep.
 	byteCount, err := attempt(attemptCtx)
 	if err != nil && ctx.Err() != nil {
 		if callerErr := getCallerError(ctx); callerErr != nil {

@@ -16,3 +16,11 @@ func Grow() {
 
 //go:noinline
 func retainFrame(*[frameBytes]byte) {}
+
+// GrowLarge is Grow for a stack of 64 KiB.
+//
+//go:noinline
+func GrowLarge() {
+	var frame [4][frameBytes]byte
+	retainFrame(&frame[0])
+}
