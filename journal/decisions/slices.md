@@ -1,7 +1,7 @@
 # Replicas encode their own records
 
 A large tenant's records are published in slices: the first-ranked available replica sorts 32 MiB of them, asks the tenant's tables which entries are
-new, encodes them once, and has the owner commit them. This is behind `--experimental-slices`; rounds are still the default.
+new, encodes them once, and has the owner commit them. This entry has the first design. [The coordination](slice-coordination.md) changed later, and [rounds were deleted](deleting-rounds.md).
 
 ## Problem
 

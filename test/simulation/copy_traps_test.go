@@ -171,13 +171,21 @@ func TestT10UncommittedUploadIsNoHolder(t *testing.T) {
 
 // The resend of e is published first. The original must stay, because it decides the order of equal timestamps.
 func TestT11EarlierCopyIsKept(t *testing.T) {
-	s := newScriptedTrap(t)
-	e := s.addEntry("a")
-	s.startSlice(s.a, s.newLaterCopy(e))()
-	s.startSlice(s.a, e)()
-	s.requireEntryCounts(1, 0)
-	s.startCompaction(s.a)()
-	s.requireEntryCounts(1, 0)
+	for _, isSliced := range []bool{true, false} {
+		s := newScriptedTrap(t)
+		e := s.addEntry("a")
+		s.startSlice(s.a, s.newLaterCopy(e))()
+		if isSliced {
+			s.startSlice(s.a, e)()
+		} else {
+			s.writeTo(s.partition, e)
+			s.runFor(time.Second)
+			s.flushAndPublish(s.a)
+			s.requireEntryCounts(1, 1)
+		}
+		s.startCompaction(s.a)()
+		s.requireEntryCounts(1, 0)
+	}
 }
 
 // A compaction merges an unchecked e with a checked object. Meanwhile, a slice commits another copy of e as checked.

@@ -30,7 +30,7 @@ func runWithSliceNode(t *testing.T, test func(*testing.T, *fixture)) {
 
 // readRecords returns one record at a time.
 func (f *fixture) readRecords(_ context.Context, _ model.PartitionID, ids []model.ID) (fetched replica.Fetched, _ error) {
-	if payload := f.payloads[ids[0].Sequence]; payload != nil {
+	if payload := f.payloads[ids[0].Sequence-model.LargeTenantSequence-1]; payload != nil {
 		fetched.Records = []replica.FetchedRecord{{Header: replica.Header{ID: ids[0]}, Payload: payload}}
 	}
 	return fetched, nil
@@ -40,7 +40,7 @@ func (f *fixture) readRecords(_ context.Context, _ model.PartitionID, ids []mode
 func (f *fixture) storeRecords(records ...record) (held []*replica.Record) {
 	for _, stored := range records {
 		held = append(held, &replica.Record{Header: replica.Header{
-			ID: model.ID{Writer: model.Incarnation{1: 1}, Sequence: uint64(len(f.payloads))}, Tenant: stored.tenant, RawBytes: 1 << 20, EntryCount: 1 << 10, TimeRange: model.AllTime,
+			ID: model.ID{Writer: model.Incarnation{1: 1}, Sequence: model.LargeTenantSequence + 1 + uint64(len(f.payloads))}, Tenant: stored.tenant, RawBytes: 1 << 20, EntryCount: 1 << 10, TimeRange: model.AllTime,
 		}})
 		f.payloads = append(f.payloads, stored.data)
 	}
@@ -90,6 +90,16 @@ func TestSliceWithEarlierCopiesStaysVisibleToSearchesAfterAMerge(t *testing.T) {
 		if spare := f.listSpareObjects(largeTenant); len(spare) != 1 || spare[0].HasOnlyLaterCopies {
 			t.Errorf("the spare objects are %+v, expected one that searches read", spare)
 		}
+	})
+}
+
+func TestSliceCopiesStayVisibleIfANewTableLacksTheArrivalsOfTheirHolder(t *testing.T) {
+	runWithSliceNode(t, func(t *testing.T, f *fixture) {
+		original := f.newRecord(push{largeTenant, 2, 2, time.Second})
+		requireNoError(t, f.publishSlice(newAttempt(original, time.Now())))
+		f.flusher = f.newCompactor()
+		requireNoError(t, f.publishSlice(original))
+		require.Equal(t, false, f.listSpareObjects(largeTenant)[0].HasOnlyLaterCopies)
 	})
 }
 
@@ -201,5 +211,18 @@ func TestRecordsThatAFullRootHasForgottenAreStoredOnce(t *testing.T) {
 		require.Equal(t, 1, require.Value(f.flusher.store.ReadManifest(t.Context(), largeTenant)).GetSourceIDs(1).Len())
 		requireNoError(t, f.flusher.PublishSlice(t.Context(), 1, records[1:], func() {}))
 		f.requireChecked()
+	})
+}
+
+// A copy in level 0 could be published after the slice has expired.
+func TestFlushOfRecordsThatASliceHasCommittedUploadsNothing(t *testing.T) {
+	runWithSliceNode(t, func(t *testing.T, f *fixture) {
+		stored := f.newRecord(push{largeTenant, 1, 1, time.Second})
+		held, input := f.storeRecords(stored), groupRecords([]record{stored})
+		requireNoError(t, f.flusher.PublishSlice(t.Context(), 1, held, func() {}))
+		input[0].Records = held
+		_, err := f.flusher.Flush(t.Context(), 1, model.ID{Sequence: model.LargeTenantSequence + 1}, input)
+		published, _ := errors.AsType[*replica.PublishedRecordsError](err)
+		require.Equal(t, &replica.PublishedRecordsError{IDs: model.NewIDSet(held[0].ID)}, published)
 	})
 }

@@ -107,6 +107,23 @@ func TestT33WriterOfASpareObjectOutlastsItsHolder(t *testing.T) {
 	}
 }
 
+// The unchecked copy is the earlier one, so its merge makes it spare.
+func TestT33MergeOfACopyOutlastsItsHolder(t *testing.T) {
+	runWithSliceNode(t, func(t *testing.T, f *fixture) {
+		original := f.newRecord(push{largeTenant, 30, 300, time.Second})
+		f.flusher.budget.ObjectBytes = 32 << 20
+		requireNoError(t, f.publishSlice(newAttempt(original, time.Now())))
+		holder := f.listObjects(largeTenant)[0]
+		f.publishRecords(original)
+		f.interceptOnce(bucket.OperationPut, "tenants/", func(apply func() error) error {
+			f.abandonObject(holder)
+			return apply()
+		})
+		requireNoError(t, f.flusher.RunTask(t.Context(), Task{Tenants: []string{largeTenant}, DeletionDelay: time.Hour}))
+		f.requireEntries(1)
+	})
+}
+
 func TestI14ResentRecordIsSpareWithoutAReadUnlessItsHolderWasLost(t *testing.T) {
 	runWithHolder(t, func(t *testing.T, f *fixture, original record, holder catalog.Object) {
 		f.forbidReads(holder)
