@@ -31,7 +31,11 @@ const (
 	maxParallelCreditScans = 16
 	// maxRejectedPublications bounds how often in a row a rejected read fails a publication of one tenant. The rejection may be permanent.
 	maxRejectedPublications = 3
+	// maxSliceNeighborBytes bounds the lines of the objects that a commit of slices probes.
+	maxSliceNeighborBytes = 64 << 20
 )
+
+var errManyNeighbors = errors.New("a comparison with the overlapping objects would delay the tenant's slices")
 
 var errContendedManifest = errors.New("other commits keep changing the overlapping objects")
 
@@ -266,8 +270,8 @@ func (p *publicationCredit) listAppliedDeletions(ctx context.Context, current *c
 // countRemovedBytes returns the size of the entries of added that deletions selects and current lacks. The others are duplicates,
 // whose removal lowers the counter. It sets p.selectedBytes also after an error.
 //
-// With isValidated, added is slices, whose known copies are in spare objects. Their neighbors are all slices of the last minutes, and
-// reading those would stop the tenant's commits for that long. So the result is then an upper bound.
+// With isValidated, added is slices, for whose commit all others of the tenant wait. Their checked objects need no comparison with
+// other checked ones (I13), and more than maxSliceNeighborBytes of further neighbors give errManyNeighbors.
 func (p *publicationCredit) countRemovedBytes(ctx context.Context, current *catalog.Manifest, added []catalog.Object, deletions model.Deletions,
 	isValidated bool,
 ) (int64, error) {
@@ -287,12 +291,15 @@ func (p *publicationCredit) countRemovedBytes(ctx context.Context, current *cata
 	if p.scanError != nil || len(p.selected) == 0 {
 		return 0, p.scanError
 	}
-	if isValidated {
-		return p.selectedBytes, nil
-	}
 	neighbors, err := listNeighbors(ctx, current, p.selected)
+	if isValidated && catalog.AreChecked(p.selected) {
+		neighbors = slices.DeleteFunc(neighbors, func(other catalog.Object) bool { return other.IsChecked })
+	}
 	if err != nil || len(neighbors) == 0 {
 		return p.selectedBytes, err
+	}
+	if isValidated && catalog.SumRawBytes(neighbors) > maxSliceNeighborBytes {
+		return 0, errManyNeighbors
 	}
 	if p.measurementCount++; p.measurementCount > maxCreditMeasurements {
 		return 0, errContendedManifest
