@@ -28,6 +28,8 @@ type builder struct {
 	validRange   model.TimeRange
 	// acceptsMissingTimestamp is set by a format whose entries need no timestamp.
 	acceptsMissingTimestamp bool
+	// isConfiguredLabel is nil unless an OTLPConfig applies. It reports whether the attribute with key becomes a label.
+	isConfiguredLabel func(key string, rank pairRank) bool
 	// defaultTimestamp is that of the entries without one. reset keeps it.
 	defaultTimestamp int64
 	isImport, hasKey bool

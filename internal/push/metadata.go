@@ -81,11 +81,17 @@ func (b *builder) normalizeNames() {
 func (b *builder) canAddPair(key string, rank pairRank) bool {
 	const reservedPairCount, maxReservedKeyBytes = 64, 32
 	excess := len(b.pairs) - maxCollectedPairsFactor*b.limits.MaxMetadataPairs
-	if excess < 0 || excess >= reservedPairCount || len(key) > maxReservedKeyBytes {
-		return excess < 0
+	if excess < 0 {
+		return true
 	}
 	start := len(b.scratch)
 	defer func() { b.scratch = b.scratch[:start] }()
+	if b.isConfiguredLabel != nil && excess < reservedPairCount+MaxLabelCount && b.isConfiguredLabel(key, rank) {
+		return true
+	}
+	if excess >= reservedPairCount || len(key) > maxReservedKeyBytes {
+		return false
+	}
 	name := viewString(b.normalizeName([]byte(key)))
 	// The kept pairs are part of the entry's identity, so these names cannot follow levelRules.
 	_, isLevelField := getImpliedScale(name)

@@ -115,6 +115,9 @@ func (d *otlpDecoder) decodeProtobuf(builder *builder, message []byte) {
 	d.acceptsMissingTimestamp = true
 	if d.limits.OTLP != nil {
 		d.checkpoints = checkpoint.NewCounter(d.limits.callCheckpoint)
+		d.isConfiguredLabel = func(key string, rank pairRank) bool {
+			return key != "" && rank != rankField && d.getAction(key, rank) == actionIndexLabel
+		}
 	}
 	for resourceLogs := range d.readChildren(message, "the export", exportResourceLogsTag, exportResourceLogsTag) {
 		d.decodeResourceLogs(resourceLogs)

@@ -73,6 +73,25 @@ func TestOTLPConfigMapsAttributes(t *testing.T) {
 	}
 }
 
+func TestConfiguredLabelsSurviveAnyNumberOfAttributes(t *testing.T) {
+	var attributes []string
+	for index := range 2 * maxCollectedPairsFactor * defaultLimits.MaxMetadataPairs {
+		attributes = append(attributes, fmt.Sprint("padding", index), "p")
+	}
+	const longName = "a.name.that.has.more.than.32.bytes"
+	owner := `{"kvlistValue":{"values":` + formatAttributes("team", "red") + `}}`
+	body := fmt.Sprintf(`{"resourceLogs":[{"resource":{"attributes":%s},"scopeLogs":[{"logRecords":[{"attributes":%s}]}]}]}`,
+		formatAttributes(append(attributes, longName, "x", "owner", owner, "service.name", "shop")...),
+		formatAttributes(append(attributes, "kind", "a")...))
+	limits := defaultLimits
+	limits.OTLP = require.Value(CompileOTLPConfig([]byte(`{"log_attributes":[{"action":"index_label","regex":"k.*"}],
+		"resource_attributes":{"attributes_config":[{"action":"index_label","attributes":["owner","` + longName + `"]}]}}`)))
+	entries, _, err := decodeEntriesWithin(newRequest(OTLPJSON, []byte(body)), limits)
+	require.NoError(t, err)
+	require.Equal(t, `{a_name_that_has_more_than_32_bytes="x", kind="a", owner_team="red", service_name="shop"}`,
+		fmt.Sprint(entries[0].Labels))
+}
+
 // A resend must not be stored twice because the tenant has got a configuration that does not affect it.
 func TestEmptyOTLPConfigChangesNoEntry(t *testing.T) {
 	request := newRequest(OTLPJSON, []byte(otlpExample))
