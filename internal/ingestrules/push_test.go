@@ -70,11 +70,41 @@ func TestSampleKeepsItsRatioHoweverTheEntriesAreBatched(t *testing.T) {
 
 func TestDropRuleKeepsALineThatItsFilterCannotParse(t *testing.T) {
 	request := newRequest(inputEntry{Timestamp: testTime, Line: `{"status":200}`}, inputEntry{Timestamp: testTime, Line: "panic"})
-	for query, expected := range map[string]string{`{} | json | status < 400`: "panic", `{} | json | __error__ != ""`: `{"status":200}`} {
+	for query, expected := range map[string]string{
+		`{} | json | status < 400`: "panic", `{} != "__error__" | json | status < 400`: "panic",
+		`{} | json | __error__ != ""`: `{"status":200}`,
+	} {
 		entries := mustDecode(t, fmt.Sprintf(`{"action":"drop","query":%q}`, query), request).entries
 		require.Equal(t, 1, len(entries))
 		require.Equal(t, expected, entries[0].Line)
 	}
+}
+
+func TestRedactionAppliesToALineThatItsQueryCannotParse(t *testing.T) {
+	const malformed, other = `{"card":` + card + ` "kind":"pa`, `{"card":` + card + `,"kind":"other","total":1}`
+	request := newRequest(inputEntry{Timestamp: testTime, Line: malformed}, inputEntry{Timestamp: testTime + 1, Line: other})
+	for stages, isRedacted := range map[string]bool{
+		`| json | kind="payment"`:                              true,
+		`| json | total > 3`:                                   true,
+		`| json type="kind" | type=~"pay.+" or type="refund"`:  true,
+		`!= "__error__" | json | kind="payment" and total > 3`: true,
+		`| json | __error__="" | kind="payment"`:               false,
+		`|= "absent" | json | kind="payment"`:                  false,
+		`| detected_level="fatal" | json | kind="payment"`:     false,
+	} {
+		rule := fmt.Sprintf(`{"action":"redact","query":%q,"pattern":"[0-9]{16}"}`, "{} "+stages)
+		entries := mustDecode(t, rule, request).entries
+		if strings.Contains(entries[0].Line, card) == isRedacted || entries[1].Line != other {
+			t.Errorf("%s gives %+v; expected a redaction of only the first line: %t", stages, entries, isRedacted)
+		}
+	}
+}
+
+func TestNoLabelOrMarkerExemptsAnEntryFromARedaction(t *testing.T) {
+	body := fmt.Sprintf(`{"streams":[{"stream":{"service_name":"a\nb"},"values":[["%d",%q,{%q:%[2]q,%[4]q:%[2]q}]]}]}`,
+		testTime, card, push.TruncationMarker, push.RejectionMarker)
+	entry := mustDecode(t, cardRule, newRawRequest(push.LokiJSON, body)).entries[0]
+	require.Equal(t, "<card> ringlog_rejected=<card> ringlog_truncated=<card> ", entry.Line+" "+entry.Metadata)
 }
 
 func TestEntriesThatDifferOnlyInRedactedTextAllSurvive(t *testing.T) {

@@ -2,6 +2,7 @@ package ingestrules
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -16,6 +17,10 @@ const minStorageBytes = 4 << 10
 // exemptValueLengths has the metadata that no pattern applies to, if its value has this length. Package push writes
 // these fields of each OTLP record as long runs of digits, which a pattern for card numbers would match.
 var exemptValueLengths = map[string]int{"observed_timestamp": 19, "trace_id": 32, "span_id": 16}
+
+// markerValuePattern matches the values that package push gives its markers. A client can send any other.
+var markerValuePattern = regexp.MustCompile(
+	`^(((labels|line|metadata|nesting),?)+|invalid|deleted|too_(new|old|long))$`)
 
 // redactionBuffers is the memory of an evaluator's redacted texts.
 type redactionBuffers struct {
@@ -64,7 +69,8 @@ func (e *evaluator) redactMetadata(rules []*ruleState, metadata model.Metadata) 
 	e.metadata = e.metadata[:0]
 	spareBytes := max(e.limits.MaxMetadataBytes-len(metadata), 0)
 	for name, value := range metadata.All() {
-		isMarker := string(name) == push.TruncationMarker || string(name) == push.RejectionMarker
+		isMarker := (string(name) == push.TruncationMarker || string(name) == push.RejectionMarker) &&
+			markerValuePattern.Match(value)
 		if !isMarker && exemptValueLengths[string(name)] != len(value) {
 			redacted := shortenText(e.redactText(rules, value), len(value)+spareBytes)
 			value, spareBytes = redacted, spareBytes+len(value)-len(redacted)

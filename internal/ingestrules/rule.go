@@ -21,8 +21,9 @@ const (
 	// maxTextBytes limits a query and a pattern, and maxCompiledBytes the memory of each when it is compiled.
 	maxTextBytes     = 2048
 	maxCompiledBytes = 128 << 10
-	// allStreams replaces the selector {}, which a query may not have. Every stream has that label.
-	allStreams = `{` + model.ServiceNameLabel + `=~".+"}`
+	// allStreams replaces the selector {}, which a query may not have. Every stream has that label, whose value may
+	// contain a line break.
+	allStreams = `{` + model.ServiceNameLabel + `=~"(?s).+"}`
 )
 
 // Action is what a rule does to the entries that its query selects.
@@ -159,10 +160,6 @@ func compileQuery(text string, action Action) (*logql.Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A filter such as `| json | status < 400` passes each line that it cannot parse. A redaction should apply to such a
-	// line, but no rule should drop it unless it says so.
-	if action != Redact && strings.Contains(canonical, " | ") && !strings.Contains(canonical, model.ErrorLabel) {
-		canonical += ` | ` + model.ErrorLabel + `=""`
-	}
-	return logql.Parse(canonical)
+	// A line that the query cannot parse may have the text to redact, and may not be one to drop.
+	return logql.ParseWithErrorHandling(canonical, action == Redact)
 }

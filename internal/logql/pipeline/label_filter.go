@@ -62,7 +62,7 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 	}
 	compiled := compiledStage{
 		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true,
-		testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
+		testsError: ComparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
 	}
 	if filter, isString := node.(*syntax.StringFilter); isString {
 		compiled.equalities = listEqualities(filter.Matcher)
@@ -100,9 +100,10 @@ func compileAddressFilter(labelName string, isNegated bool, ranges ...string) (s
 	}, err
 }
 
-func comparesErrorLabel(node syntax.LabelFilter) bool {
+// ComparesErrorLabel reports whether node has a string filter on an error label.
+func ComparesErrorLabel(node syntax.LabelFilter) bool {
 	if junction, isJunction := node.(*syntax.Junction); isJunction {
-		return slices.ContainsFunc(junction.Terms, comparesErrorLabel)
+		return slices.ContainsFunc(junction.Terms, ComparesErrorLabel)
 	}
 	filter, isStringFilter := node.(*syntax.StringFilter)
 	return isStringFilter && model.IsErrorLabel(filter.Matcher.Name)
@@ -177,7 +178,7 @@ func compileNumericFilter(node *syntax.NumericFilter) stage {
 
 func compileJunction(node *syntax.Junction) (compiledStage, error) {
 	compiled := compiledStage{
-		isFilter: true, onlyTests: true, isOr: node.IsOr, testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
+		isFilter: true, onlyTests: true, isOr: node.IsOr, testsError: ComparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
 	}
 	var predicates []stage
 	for operands, count := node.Terms, 0; len(operands) > 0; operands = operands[count:] {
