@@ -1,6 +1,7 @@
 package distributor
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -13,15 +14,16 @@ const (
 	alignmentInterval = 20 * time.Millisecond
 	// A body above maxAlignedBytes costs far more than its messages and syncs do.
 	maxAlignedBytes = 1 << 20
-	// Each comparisonPeriod begins with a sample in which no push waits, followed by one in which all do.
-	comparisonPeriod = 100 * alignmentInterval
+	// Each comparisonPeriod begins with a sample in which no push waits, followed by one in which all do. It is no
+	// multiple of a second, so agents that send at whole seconds favor neither sample.
+	comparisonPeriod = 103 * alignmentInterval
 	sampleDuration   = 6 * alignmentInterval
 	// countDecay is the weight that the earlier samples keep in each period.
-	countDecay = 0.75
+	countDecay = 0.9
 	// With under minSampleCount pushes in a sample, most intervals would have a single one.
 	minSampleCount = 9
-	// minThroughputRatio is the least share of their pushes that clients must still send while those wait.
-	minThroughputRatio = 0.8
+	// Random arrivals make the two sums differ by about the square root of either. maxDeviations times that is a loss.
+	maxDeviations = 2
 )
 
 var alignmentFeature = version.Feature{Name: "aligned appends", Version: 3}
@@ -109,5 +111,5 @@ func (a *aligner) registerPush(now time.Time) (mustWait bool) {
 		a.delayedCount++
 		return isBusy
 	}
-	return isBusy && a.delayedCount >= minThroughputRatio*a.promptCount
+	return isBusy && a.delayedCount >= a.promptCount-maxDeviations*math.Sqrt(a.promptCount)
 }

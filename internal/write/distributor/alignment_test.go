@@ -42,8 +42,10 @@ func TestIndependentPushesAreAlignedOnlyOnABusyNode(t *testing.T) {
 }
 
 func TestWaitingClientsKeepTheirThroughputUnderAlignment(t *testing.T) {
-	const pushTime = 6 * time.Millisecond
-	for _, size := range []struct{ clientCount, nodeCount int }{{1, 1}, {4, 3}, {16, 3}, {50, 20}} {
+	for _, size := range []struct{ clientCount, nodeCount, pushMilliseconds int }{
+		{1, 1, 6}, {4, 3, 6}, {16, 3, 6}, {50, 20, 6}, {50, 2, 33},
+	} {
+		pushTime := time.Duration(size.pushMilliseconds) * time.Millisecond
 		synctest.Test(t, func(t *testing.T) {
 			aligners, start := make([]aligner, size.nodeCount), time.Now()
 			var pushCount atomic.Int64
@@ -68,7 +70,7 @@ func TestWaitingClientsKeepTheirThroughputUnderAlignment(t *testing.T) {
 
 func TestAlignedPushesLeaveAtTheEndOfTheirInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(2 * sampleDuration)
+		time.Sleep(comparisonPeriod - time.Duration(time.Now().UnixNano())%comparisonPeriod + 2*sampleDuration)
 		start := time.Now()
 		a := aligner{period: start.UnixNano() / int64(comparisonPeriod), promptCount: 100, delayedCount: 100}
 		var pushes sync.WaitGroup
