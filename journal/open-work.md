@@ -37,7 +37,8 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 2. The burst window yields to a link's delay, and 40 to 53 nodes reported one, with a fifth of their time idle. Compare a run without that signal. The 429s of the window and of the backlog limit have no separate metric.
 3. The backlog limit was never run with slices before that run, where it began too late.
 4. Congestion changed the ring. Nothing freezes it while many partitions lag.
-5. The cost of a push is unchanged.
+5. [A line costs 56 µs](measurements/cost-of-a-line.md) instead of 40, a push of three lines 4.6 ms instead of 1, and a one-line push 275 µs instead of 60. The largest steps left are slices
+   for tenants below 3 MiB/s, a longer [alignment](decisions/aligned-appends.md) at a higher p99, and [two copies](decisions/third-copy-as-a-hedge.md). The AWS SDK raised the CPU time of bucket requests by half.
 
 ## Web page
 
