@@ -22,7 +22,8 @@ func TestNodeBehindASlowLinkIsUnready(t *testing.T) {
 		return answer.statusCode == http.StatusServiceUnavailable && strings.Contains(string(answer.body), "much slower than its peers")
 	})
 	waitUntil(t, "the slow node closes a reused connection", func() bool {
-		response, err := http.Post(cluster.Nodes[0].HTTPURL+"/loki/api/v1/push", "application/json", strings.NewReader(`{"streams":[]}`))
+		response, err := http.Post(cluster.Nodes[0].HTTPURL+"/loki/api/v1/push", "application/json",
+			strings.NewReader(`{"streams":[]}`))
 		requireNoError(t, err)
 		_, _ = io.Copy(io.Discard, response.Body)
 		requireNoError(t, response.Body.Close())

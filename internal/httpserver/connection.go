@@ -58,8 +58,8 @@ type connection struct {
 // minConnectionAge bounds the handshakes of a client that has no other node to go to.
 const minConnectionAge = 5 * time.Second
 
-// CloseOldConnection ends the connection of request after the response, unless it is younger than minConnectionAge. A balancer of
-// connections sends only new ones to the ready nodes.
+// CloseOldConnection ends the connection of request after the response, unless it is younger than minConnectionAge. A
+// balancer of connections sends only new ones to the ready nodes.
 func CloseOldConnection(writer http.ResponseWriter, request *http.Request) {
 	current, isTracked := request.Context().Value(connectionKey{}).(*connection)
 	if isTracked && getUptime()-current.acceptTime >= minConnectionAge {

@@ -17,7 +17,8 @@ import (
 
 const (
 	bucketLinkPollInterval = 2 * time.Second
-	// endpointsPollInterval applies while the link works and the bucket has several endpoints, since each poll reads from all of them.
+	// endpointsPollInterval applies while the link works and the bucket has several endpoints, since each poll reads
+	// from all of them.
 	endpointsPollInterval = 8 * time.Second
 	// peerBucketTimeout is far below ownBucketTimeout, so that a bucket that is slow for all nodes makes none of them unready.
 	peerBucketTimeout = 1500 * time.Millisecond
@@ -37,7 +38,8 @@ var errNoBucketLink = errors.New("the node cannot read the bucket, although its 
 // watchBucketLink makes the node unready while it fails the queries that its peers can answer, until ctx ends.
 func (s *services) watchBucketLink(ctx context.Context) error {
 	for pollTime := time.Now(); wait.Sleep(ctx, bucketLinkPollInterval); {
-		if s.tenants.CanReadBucket() && !s.readiness.lacksBucketLink.Load() && time.Since(pollTime) < endpointsPollInterval {
+		if s.tenants.CanReadBucket() && !s.readiness.lacksBucketLink.Load() &&
+			time.Since(pollTime) < endpointsPollInterval {
 			continue
 		}
 		pollTime = time.Now()

@@ -23,7 +23,8 @@ const loadProbeTimeout = 4 * time.Second
 func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 	self := s.server.GetPeer()
 	monitor := peer.NewMonitor(peer.MonitorConfig{
-		Self: self, Table: s.peers, ReadUsage: s.scheduler.ReadUsage, MeasureSpeed: s.scheduler.MeasureSpeed, ReadCPUTimes: peer.ReadCPUTimes,
+		Self: self, Table: s.peers, ReadUsage: s.scheduler.ReadUsage, MeasureSpeed: s.scheduler.MeasureSpeed,
+		ReadCPUTimes: peer.ReadCPUTimes,
 		GetSyncTime: func() time.Duration {
 			if s.ingester == nil {
 				return 0
@@ -43,15 +44,19 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 	addGauge := func(name, help string, getValue func() float64) {
 		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
-	addGauge("ringlog_saturation_ratio", "Fraction of the CPU slots that pushes, flushes, slices and searches have recently needed.",
+	addGauge("ringlog_saturation_ratio",
+		"Fraction of the CPU slots that pushes, flushes, slices and searches have recently needed.",
 		monitor.GetMeanSaturation)
-	addGauge("ringlog_cpu_steal_ratio", "Fraction of the machine's demanded CPU time that its host has recently withheld.", monitor.GetStealRatio)
+	addGauge("ringlog_cpu_steal_ratio",
+		"Fraction of the machine's demanded CPU time that its host has recently withheld.", monitor.GetStealRatio)
 	addGauge("ringlog_slow_nodes", "Nodes of the cluster that are unready because they are slow.",
 		func() float64 { return float64(monitor.CountOutliers()) })
-	addGauge("ringlog_neighbor_round_trip_seconds", "Median time in which the other replicas of this node's partitions answer a probe.",
+	addGauge("ringlog_neighbor_round_trip_seconds",
+		"Median time in which the other replicas of this node's partitions answer a probe.",
 		func() float64 { return s.peers.GetOwnRoundTrip().Seconds() })
 	promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
-		Name: "ringlog_congestions_total", Help: "Times that this node has become unready for a few seconds, because its packets waited in queues.",
+		Name: "ringlog_congestions_total",
+		Help: "Times that this node has become unready for a few seconds, because its packets waited in queues.",
 	}, func() float64 { return float64(monitor.CountCongestions()) })
 	return monitor
 }
@@ -100,8 +105,9 @@ func (s *services) updateBackpressure(ctx context.Context) error {
 	for s.ingester != nil && wait.Sleep(ctx, admission.UpdateInterval) {
 		saturation, searchShare := s.loadMonitor.GetSaturation()
 		s.distributor.UpdateBackpressure(admission.Load{
-			Saturation: saturation, WriteShare: saturation - searchShare, PeerSaturation: s.loadMonitor.GetPeerSaturation(),
-			DiskUsage: s.ingester.GetDiskUsage(),
+			Saturation: saturation, WriteShare: saturation - searchShare,
+			PeerSaturation: s.loadMonitor.GetPeerSaturation(),
+			DiskUsage:      s.ingester.GetDiskUsage(),
 		}, s.ingester.SampleLargeBacklogs())
 	}
 	return nil
@@ -111,10 +117,11 @@ func (s *services) registerLoadProbes(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodMeasureSpeed, func(context.Context, struct{}) (float64, error) {
 		return s.loadMonitor.MeasureSpeed(), nil
 	})
-	transport.HandleTyped(server, transport.MethodMergeClaims, func(_ context.Context, claims []peer.Claim) (struct{}, error) {
-		s.loadMonitor.MergeClaims(claims...)
-		return struct{}{}, nil
-	})
+	transport.HandleTyped(server, transport.MethodMergeClaims,
+		func(_ context.Context, claims []peer.Claim) (struct{}, error) {
+			s.loadMonitor.MergeClaims(claims...)
+			return struct{}{}, nil
+		})
 	server.HandleAsync(transport.MethodProbeLoad, func(_ []byte, reply func([]byte, error)) { reply(nil, nil) })
 }
 

@@ -141,7 +141,8 @@ func Run(ctx context.Context, config Config) error {
 func (n *node) setHandler(handler http.Handler) { n.handler.Store(&handler) }
 
 func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if s := n.runningServices.Load(); s != nil && request.Method == http.MethodPost && s.loadMonitor.CheckOutlier() != nil {
+	if s := n.runningServices.Load(); s != nil && request.Method == http.MethodPost &&
+		s.loadMonitor.CheckOutlier() != nil {
 		httpserver.CloseOldConnection(writer, request)
 	}
 	(*n.handler.Load()).ServeHTTP(writer, request)

@@ -7,22 +7,24 @@ import (
 	"ringlog/internal/wait"
 )
 
-// Much of a node's work is its network's, which runs outside the CPU slots. At the production load, nodes with a third of their slots
-// in use had round trips of 200 to 900 ms, while the median was 13 ms. Such a node needs less work within seconds, and mostly only
-// for seconds, so it does not become an outlier, which would move its tables and caches. It first becomes busy. If that does not
-// suffice, it is congested: unready, so that clients take their pushes to other nodes. See journal/decisions/one-list-of-slow-machines.md.
+// Much of a node's work is its network's, which runs outside the CPU slots. At the production load, nodes with a third
+// of their slots in use had round trips of 200 to 900 ms, while the median was 13 ms. Such a node needs less work
+// within seconds, and mostly only for seconds, so it does not become an outlier, which would move its tables and
+// caches. It first becomes busy. If that does not suffice, it is congested: unready, so that clients take their pushes
+// to other nodes. See journal/decisions/one-list-of-slow-machines.md.
 
 const (
-	// The queueing delay is the mean round trip over delaySmoothingTime, less the least one, which rises over baseRoundTripTime.
+	// The queueing delay is the mean round trip over delaySmoothingTime, less the least one, which rises over
+	// baseRoundTripTime.
 	delaySmoothingTime = time.Second
 	baseRoundTripTime  = 5 * time.Minute
-	// A node is busy from twice the median delay plus busyDelayMargin, or from busyStealRatio. It stays so for minBusyTime, in which
-	// its running slices end.
+	// A node is busy from twice the median delay plus busyDelayMargin, or from busyStealRatio. It stays so for
+	// minBusyTime, in which its running slices end.
 	busyDelayMargin = 20 * time.Millisecond
 	busyStealRatio  = 0.3
 	minBusyTime     = 4 * time.Second
-	// A node is congested from three times the median delay plus congestedDelayMargin. It stays so for minCongestedTime, which doubles
-	// up to maxCongestedTime while the congestion returns within that time.
+	// A node is congested from three times the median delay plus congestedDelayMargin. It stays so for
+	// minCongestedTime, which doubles up to maxCongestedTime while the congestion returns within that time.
 	congestedDelayMargin = 50 * time.Millisecond
 	minCongestedTime     = 3 * time.Second
 	maxCongestedTime     = 24 * time.Second
@@ -67,13 +69,15 @@ func (m *Monitor) updateCongestion(peers peerSummary) {
 		}
 	}
 	isWarm := m.verdict.cause != nil || now.After(m.verdict.holdEnd)
-	if isWarm && isCongestedDelay(delay, median) && now.After(c.end) && congestedCount < peers.normalCount/peersPerCongested {
+	if isWarm && isCongestedDelay(delay, median) && now.After(c.end) &&
+		congestedCount < peers.normalCount/peersPerCongested {
 		if now.Sub(c.end) > maxCongestedTime {
 			c.backoff.Reset()
 		}
 		c.end, c.delay = now.Add(c.backoff.Next()), m.roundTrip
 		m.congestionCount.Add(1)
-		m.congestionCause.Store(new(fmt.Errorf("%w: its packets wait %s in queues", errOutlier, c.delay.Round(time.Millisecond))))
+		m.congestionCause.Store(new(fmt.Errorf("%w: its packets wait %s in queues", errOutlier,
+			c.delay.Round(time.Millisecond))))
 	}
 	if now.Before(c.end) {
 		// The peers count this node toward the limit by its report, also after its queues have drained.

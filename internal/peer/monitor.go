@@ -53,8 +53,8 @@ type MonitorConfig struct {
 	SendProbe func(target model.Peer, done func(err error))
 	// RequestSpeed calls done with the result of Monitor.MeasureSpeed on target, unless that fails. It does not block.
 	RequestSpeed func(target model.Peer, done func(speed float64))
-	// SendClaims passes claims to Monitor.MergeClaims on target, unless that fails. It does not block. CanSendClaims reports whether all
-	// nodes accept them.
+	// SendClaims passes claims to Monitor.MergeClaims on target, unless that fails. It does not block. CanSendClaims
+	// reports whether all nodes accept them.
 	SendClaims    func(target model.Peer, claims []Claim)
 	CanSendClaims func() bool
 	// PublishReport is transport.Server.SetLoadReport.
@@ -62,15 +62,16 @@ type MonitorConfig struct {
 	Logger        *slog.Logger
 }
 
-// Monitor compares a node's load with that of its peers. Each node judges only itself, so all callers agree. There are two verdicts:
+// Monitor compares a node's load with that of its peers. Each node judges only itself, so all callers agree. There are
+// two verdicts:
 //
 //   - A busy node has more work than its peers. It leaves flushes to them, and with those the searches of the flushed objects. That
 //     lowers its load, so it alternates, and ends up with the share of the work that it can do.
-//   - An outlier is a slow machine: it gets little CPU time, or its link or disk is slow. It is unready, and gets no work that can
-//     move. All nodes have the same list of them; see Claim.
+//   - An outlier is a slow machine: it gets little CPU time, or its link or disk is slow. It is unready, and gets
+//     no work that can move. All nodes have the same list of them; see Claim.
 //
-// Work alone never makes an outlier, or a load balancer would move that work from node to node. The verdict rests on probes and on
-// steal time instead, which also still show the cause after the work has left.
+// Work alone never makes an outlier, or a load balancer would move that work from node to node. The verdict rests on
+// probes and on steal time instead, which also still show the cause after the work has left.
 type Monitor struct {
 	config MonitorConfig
 	// outlierCause holds nil unless the node is an outlier, and congestionCause unless it is congested.
@@ -162,7 +163,8 @@ func (m *Monitor) Run(ctx context.Context) error {
 		}
 		peers := m.summarizePeers()
 		m.load.IsBusy = peers.normalCount > 0 && m.load.Saturation >= minBusySaturation &&
-			(m.load.Saturation > peers.median.Saturation+saturationMargin || isFarAbove(m.load.QueueDelay, peers.median.QueueDelay))
+			(m.load.Saturation > peers.median.Saturation+saturationMargin ||
+				isFarAbove(m.load.QueueDelay, peers.median.QueueDelay))
 		isCheckDue := time.Since(checkTime) >= checkInterval
 		if isCheckDue {
 			m.sampleStealTime(time.Since(checkTime))
@@ -196,7 +198,8 @@ func getLowerMedian[Value time.Duration | float64](values []Value) Value {
 	return values[(len(values)-1)/2]
 }
 
-// peerSummary describes the reachable peers with a recent report. median and ioDelays are over the normalCount that are no outliers.
+// peerSummary describes the reachable peers with a recent report. median and ioDelays are over the normalCount that are
+// no outliers.
 type peerSummary struct {
 	median      Load
 	normalCount int

@@ -111,7 +111,8 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.sentCount++
-			if targetIndex := slices.Index(c.peers, target); c.machines[index].delay+c.machines[targetIndex].delay < time.Second {
+			targetIndex := slices.Index(c.peers, target)
+			if c.machines[index].delay+c.machines[targetIndex].delay < time.Second {
 				c.monitors[targetIndex].MergeClaims(claims...)
 			}
 		},
@@ -134,7 +135,8 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 			c.reports[index] = report
 			// All nodes exchange other calls too, until one is an outlier.
 			for otherIndex, other := range c.monitors {
-				if report != 0 && report&outlierFlag == 0 && otherIndex != index && c.machines[index].delay < time.Second {
+				if report != 0 && report&outlierFlag == 0 && otherIndex != index &&
+					c.machines[index].delay < time.Second {
 					other.config.Table.RecordLoad(c.peers[index], report)
 				}
 			}
@@ -152,7 +154,8 @@ func (c *monitorCluster) listOutliers() (indexes []int) {
 		}
 		for _, other := range c.monitors {
 			if condition := other.config.Table.GetCondition(c.peers[index]); (condition == Avoided) != isOutlier {
-				c.t.Errorf("node %d has the condition %d on node %s, and isOutlier is %t", index, condition, other.config.Self.ID, isOutlier)
+				c.t.Errorf("node %d has the condition %d on node %s, and isOutlier is %t", index, condition,
+					other.config.Self.ID, isOutlier)
 			}
 		}
 	}

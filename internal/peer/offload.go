@@ -15,8 +15,8 @@ const (
 )
 
 // SelectOffloadTarget decides whether self passes one small task to another node. It draws one candidate from each of groups, which
-// are in order of preference, and returns the first that is healthy and has reported enough spare CPU time. An outlier passes on
-// all tasks.
+// are in order of preference, and returns the first that is healthy and has reported enough spare CPU time. An outlier
+// passes on all tasks.
 func (t *Table[Target]) SelectOffloadTarget(self Target, groups ...[]Target) (target Target, isOffloaded bool) {
 	maxThreshold := t.GetLoad(self).Saturation - offloadRange*rand.Float64()
 	if t.IsOutlier(self) {
@@ -34,7 +34,8 @@ func (t *Table[Target]) SelectOffloadTarget(self Target, groups ...[]Target) (ta
 			index = (index + 1 + rand.IntN(len(group)-1)) % len(group)
 		}
 		load, isRecent := t.copyState(group[index]).getLoad(time.Now())
-		if isRecent && !load.IsBusy && load.Saturation+offloadMargin <= maxThreshold && t.GetCondition(group[index]) == Healthy {
+		if isRecent && !load.IsBusy && load.Saturation+offloadMargin <= maxThreshold &&
+			t.GetCondition(group[index]) == Healthy {
 			return group[index], true
 		}
 	}

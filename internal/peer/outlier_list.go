@@ -10,14 +10,14 @@ import (
 	"ringlog/internal/model"
 )
 
-// Owners, tables and caches move when the set of outliers changes, so all nodes must have the same set, also those that never call a
-// slow machine. Each slow node therefore issues a Claim, and gossip carries the newest claim of each node to all others. The outliers
-// are a function of those claims alone: the slowest claimants, up to a limit. No node coordinates, and a cluster without a slow machine
-// sends no message.
+// Owners, tables and caches move when the set of outliers changes, so all nodes must have the same set, also those that
+// never call a slow machine. Each slow node therefore issues a Claim, and gossip carries the newest claim of each node
+// to all others. The outliers are a function of those claims alone: the slowest claimants, up to a limit. No node
+// coordinates, and a cluster without a slow machine sends no message.
 
 const (
-	// A claim expires claimLifetime after its time, so that of a dead node ends on all nodes together. A renewal takes about 9 s to
-	// reach 1,000 nodes.
+	// A claim expires claimLifetime after its time, so that of a dead node ends on all nodes together. A renewal takes
+	// about 9 s to reach 1,000 nodes.
 	claimLifetime = 30 * time.Second
 	// nodesPerOutlier bounds the outliers, since the other nodes take their work. There may always be one.
 	nodesPerOutlier = 5
@@ -71,8 +71,8 @@ func (s *claimSet) takeClaims() (claims []Claim, hasChanged bool) {
 	}), hasChanged
 }
 
-// updateOutliers derives the outliers from the claims. It sends a change to all gossip targets, and if isRenewalDue, unchanged claims
-// to the next one.
+// updateOutliers derives the outliers from the claims. It sends a change to all gossip targets, and if isRenewalDue,
+// unchanged claims to the next one.
 func (m *Monitor) updateOutliers(isRenewalDue bool) {
 	claims, hasChanged := m.claims.takeClaims()
 	if len(claims) == 0 {
@@ -108,8 +108,8 @@ func (m *Monitor) updateOutliers(isRenewalDue bool) {
 	}
 }
 
-// IsOutlier reports whether target is a slow machine, which should get no work that another node can do. All nodes give the same result
-// within about a second. It is a hint for the placement of work, and no answer may depend on it.
+// IsOutlier reports whether target is a slow machine, which should get no work that another node can do. All nodes give
+// the same result within about a second. It is a hint for the placement of work, and no answer may depend on it.
 func (t *Table[Target]) IsOutlier(target Target) bool {
 	return t.isListedOutlier(target) || t.GetLoad(target).IsOutlier
 }

@@ -2,8 +2,8 @@ package peer
 
 import "ringlog/internal/model"
 
-// probeUnlistedOutliers keeps the reports of outliers current whose claims this node lacks, because no node sends claims before cluster
-// version 3. An outlier gets no other call from most nodes.
+// probeUnlistedOutliers keeps the reports of outliers current whose claims this node lacks, because no node sends
+// claims before cluster version 3. An outlier gets no other call from most nodes.
 func (m *Monitor) probeUnlistedOutliers(outliers []model.Peer) {
 	for _, outlier := range outliers {
 		if !m.config.Table.isListedOutlier(outlier) {
@@ -12,7 +12,8 @@ func (m *Monitor) probeUnlistedOutliers(outliers []model.Peer) {
 	}
 }
 
-// hasRoomWithoutClaims bounds the outliers before cluster version 3. Of nodes that became slow together, those with the least IDs stay so.
+// hasRoomWithoutClaims bounds the outliers before cluster version 3. Of nodes that became slow together, those with the
+// least IDs stay so.
 func (m *Monitor) hasRoomWithoutClaims(peers peerSummary) bool {
 	precedingCount := 0
 	for _, outlier := range peers.outliers {

@@ -37,8 +37,8 @@ func (t *Table[Target]) startProbe(target Target, minInterval time.Duration) {
 	})
 }
 
-// getProbeWaitTime is s.roundTrip, or the time for which the running probe has waited if that is longer. On the most congested nodes,
-// all probes time out.
+// getProbeWaitTime is s.roundTrip, or the time for which the running probe has waited if that is longer. On the most
+// congested nodes, all probes time out.
 func (s targetState) getProbeWaitTime() time.Duration {
 	if s.isProbing {
 		return max(s.roundTrip, time.Since(s.probeTime))

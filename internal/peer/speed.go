@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// minSpeed is the fraction of its neighbors' speed below which a node cannot answer in time, whatever work it gives up.
+	// minSpeed is the fraction of its neighbors' speed below which a node cannot answer in time, whatever work it gives
+	// up.
 	minSpeed = 0.2
 	// A node below minDelayedSpeed times the speed of its neighbors is slow too, but only once its delays exceed delayFactor times
 	// the median by slowDelayMargin. A push waits several times on each node, so the slowest 1% then approach 250 ms.
@@ -16,8 +17,8 @@ const (
 	slowDelayMargin = 15 * time.Millisecond
 	// Such a node has recovered at minRecoveredSpeed times their speed.
 	minRecoveredSpeed = 0.75
-	// From maxStealRatio on, a node need not wait for delays. At the production load, the mean push of a node took 25 to 35 ms below that
-	// ratio, 180 ms at 0.6, and 1 s at 0.7.
+	// From maxStealRatio on, a node need not wait for delays. At the production load, the mean push of a node took 25
+	// to 35 ms below that ratio, 180 ms at 0.6, and 1 s at 0.7.
 	maxStealRatio = 0.4
 	// One measurement of the speed can fit between two pauses, so the monitor averages them. A wrong return to work delays pushes, so
 	// an outlier's average covers more of them.
@@ -60,7 +61,8 @@ func (m *Monitor) checkSpeed(median Load) error {
 func (m *Monitor) MeasureSpeed() float64 {
 	grantedRatio := 1 - m.GetStealRatio()
 	if grantedRatio < minRecoveredSpeed {
-		return grantedRatio // A computation of a few milliseconds would mostly fit between two pauses, or else lie in one.
+		// A computation of a few milliseconds would mostly fit between two pauses, or else lie in one.
+		return grantedRatio
 	}
 	return min(grantedRatio, m.config.MeasureSpeed())
 }

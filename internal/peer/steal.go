@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// minDemand is the least fraction of the CPUs' time that counts as demanded. A host also withholds some time at each wake-up of an idle
-// CPU, which on an idle machine can be as much as it grants.
+// minDemand is the least fraction of the CPUs' time that counts as demanded. A host also withholds some time at each
+// wake-up of an idle CPU, which on an idle machine can be as much as it grants.
 const minDemand = 0.1
 
 // CPUTimes holds the seconds that all CPUs of the machine have spent in each state.
@@ -21,7 +21,8 @@ func ReadCPUTimes() CPUTimes {
 		stat, _ = proc.Stat()
 	}
 	cpu := stat.CPUTotal
-	return CPUTimes{Running: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, Stolen: cpu.Steal, Idle: cpu.Idle + cpu.Iowait}
+	return CPUTimes{Running: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, Stolen: cpu.Steal,
+		Idle: cpu.Idle + cpu.Iowait}
 }
 
 // sampleStealTime updates the result of GetStealRatio.
@@ -36,6 +37,6 @@ func (m *Monitor) sampleStealTime(elapsed time.Duration) {
 	m.stealRatio.Store(math.Float64bits(addToAverage(m.GetStealRatio(), ratio, elapsed, smoothingTime)))
 }
 
-// GetStealRatio returns the recent fraction of the demanded CPU time that the host has withheld. Unlike the fraction of all time, it does
-// not fall when work leaves the node. It is safe for concurrent use.
+// GetStealRatio returns the recent fraction of the demanded CPU time that the host has withheld. Unlike the fraction of
+// all time, it does not fall when work leaves the node. It is safe for concurrent use.
 func (m *Monitor) GetStealRatio() float64 { return math.Float64frombits(m.stealRatio.Load()) }

@@ -12,13 +12,15 @@ import (
 const (
 	// verdictCheckCount consecutive checks must agree before a node finds itself slow, or no longer slow.
 	verdictCheckCount = 4
-	// A node does not find itself slow until it has been ready for warmUpTime, so that a rolling update passes a slow machine.
+	// A node does not find itself slow until it has been ready for warmUpTime, so that a rolling update passes a slow
+	// machine.
 	warmUpTime = 15 * time.Second
-	// The verdict holds for at least minOutlierTime, since each change moves owners and tables. That doubles, up to maxOutlierTime, unless
-	// the node has not been slow for that long.
+	// The verdict holds for at least minOutlierTime, since each change moves owners and tables. That doubles, up to
+	// maxOutlierTime, unless the node has not been slow for that long.
 	minOutlierTime = time.Minute
 	maxOutlierTime = 4 * time.Minute
-	// A claim follows the measured slowdown only once they differ by slowdownChangeFactor, so that similar nodes keep their order.
+	// A claim follows the measured slowdown only once they differ by slowdownChangeFactor, so that similar nodes keep
+	// their order.
 	slowdownChangeFactor = 1.25
 	// A delay of the link or the disk counts as delaySlowdown, just below a speed that makes a node slow.
 	delaySlowdown = 1.4
@@ -48,7 +50,8 @@ func (m *Monitor) findSlowness(peers peerSummary) error {
 	if syncTime := m.config.GetSyncTime(); isFarAbove(syncTime, median.IODelay) {
 		return fmt.Errorf("a sync of its disk takes %s", syncTime.Round(time.Millisecond))
 	}
-	// The round trips of a node with work include its own queues, so a slow link shows once the work that can move has left it.
+	// The round trips of a node with work include its own queues, so a slow link shows once the work that can move has
+	// left it.
 	maxSaturation := minBusySaturation
 	if peers.normalCount >= peersPerCongested {
 		maxSaturation = minLoadedSaturation
@@ -88,7 +91,8 @@ func (m *Monitor) updateVerdict(peers peerSummary) {
 		if cause == nil {
 			slowdown = 1
 		}
-		if min(slowdown, v.slowdown) <= 1 || slowdown > v.slowdown*slowdownChangeFactor || slowdown < v.slowdown/slowdownChangeFactor {
+		if min(slowdown, v.slowdown) <= 1 || slowdown > v.slowdown*slowdownChangeFactor ||
+			slowdown < v.slowdown/slowdownChangeFactor {
 			v.slowdown = slowdown
 		}
 	}

@@ -21,7 +21,8 @@ const (
 	searchCostDivisor = 20
 )
 
-// overloadModel runs the pushes, slices and searches of two tenants through the real scheduler, limiters and backpressure.
+// overloadModel runs the pushes, slices and searches of two tenants through the real scheduler, limiters and
+// backpressure.
 type overloadModel struct {
 	scheduler    *Scheduler
 	backpressure admission.Backpressure
@@ -134,7 +135,8 @@ func (m *overloadModel) startMonitor(ctx context.Context) {
 		load.WriteShare += weight * (busyShare - searchShare - load.WriteShare)
 		load.PeerSaturation = load.Saturation
 		m.backpressure.Update(load, map[string]admission.Backlog{"burst": {
-			UnpublishedBytes: m.backlogs["burst"], ReceivedBytes: m.receivedBytes["burst"], BaselineMultiple: m.multiples["burst"],
+			UnpublishedBytes: m.backlogs["burst"], ReceivedBytes: m.receivedBytes["burst"],
+			BaselineMultiple: m.multiples["burst"],
 		}}, 1)
 		clear(m.receivedBytes)
 		return nil
@@ -205,7 +207,8 @@ func TestOverloadRefusesOnlyTheExcessAndEndsWithinThirtySeconds(t *testing.T) {
 			}
 			// The backlog peaks at 12 s of the burst, and settles at 12 s of work.
 			capacity := (admission.BurstFactor+1)/loadFactor - 1
-			if last.burstRefusals == 0 || max(first.maxBacklog, drain.maxBacklog) > 12*admission.BurstFactor*modelBaseline ||
+			if last.burstRefusals == 0 ||
+				max(first.maxBacklog, drain.maxBacklog) > 12*admission.BurstFactor*modelBaseline ||
 				last.maxBacklog > int64(12*capacity*modelBaseline) {
 				t.Errorf("at %.1f times the capacity, the backlog does not shrink: %+v, %+v, %+v", loadFactor, first, drain, last)
 			}
@@ -234,8 +237,10 @@ func TestDeepOverloadOfASlowNodeEndsWithinThirtySeconds(t *testing.T) {
 		runOverloadModel(t, 3/1.1, 1, func(t *testing.T, m *overloadModel) {
 			m.runPeriod(admission.BurstFactor, 2*time.Minute)
 			m.runPeriod(recoveryMultiple, 30*time.Second)
-			if result := m.runPeriod(recoveryMultiple, time.Minute); result.burstRefusals > 0 || result.maxBacklog > 8*modelSliceBytes {
-				t.Errorf("at %d times the baseline, the overload outlasts the burst by 30s: %+v", recoveryMultiple, result)
+			if result := m.runPeriod(recoveryMultiple, time.Minute); result.burstRefusals > 0 ||
+				result.maxBacklog > 8*modelSliceBytes {
+				t.Errorf("at %d times the baseline, the overload outlasts the burst by 30s: %+v", recoveryMultiple,
+					result)
 			}
 		})
 	}

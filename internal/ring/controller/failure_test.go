@@ -179,7 +179,8 @@ func TestFewUnwritablePartitionsOfALargeRingGetTimeToRecover(t *testing.T) {
 		c := startSettledCluster(t, test.nodeCount)
 		unwritable := c.ring.Partitions[:test.unwritableCount]
 		c.editStatus = func(_ model.NodeID, status *ring.ReplicaStatus) {
-			if slices.ContainsFunc(unwritable, func(partition ring.Partition) bool { return partition.ID == status.Partition }) {
+			if slices.ContainsFunc(unwritable,
+				func(partition ring.Partition) bool { return partition.ID == status.Partition }) {
 				status.Required = 1
 			}
 		}

@@ -16,9 +16,9 @@ import (
 // replaces both kinds long before the dead timeout: it marks their unreachable nodes as down, except in a failed zone, or else
 // gives the same nodes a new partition.
 //
-// On congested or slow machines, replicas miss each other for seconds again and again, and a new partition of the same nodes does no
-// better. Each ring change adds work on all nodes, though. So a few such partitions of a large ring, whose pushes the others of each
-// shard take, get half of the dead timeout to recover.
+// On congested or slow machines, replicas miss each other for seconds again and again, and a new partition of the same
+// nodes does no better. Each ring change adds work on all nodes, though. So a few such partitions of a large ring,
+// whose pushes the others of each shard take, get half of the dead timeout to recover.
 
 const (
 	// unwritableTimeout is how long such a partition waits for an unreachable replica, or for its release.
@@ -109,7 +109,8 @@ func (d *decision) findUnwritablePartitions() {
 	survivorSince, unreleasedSince := d.survivorSince, d.unreleasedSince
 	d.survivorSince, d.unreleasedSince = map[model.PartitionID]time.Time{}, map[model.PartitionID]time.Time{}
 	d.hasCatchingUpPeer = false
-	partitions, dueSince := d.next.GetPlacementPartitions(&d.next.Placements[len(d.next.Placements)-1]), map[model.PartitionID]time.Time{}
+	partitions := d.next.GetPlacementPartitions(&d.next.Placements[len(d.next.Placements)-1])
+	dueSince := map[model.PartitionID]time.Time{}
 	for _, partition := range partitions {
 		isDue, isReleaseOverdue := false, false
 		if d.replies.hasUnreleasedReplica(partition) {

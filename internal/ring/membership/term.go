@@ -166,7 +166,8 @@ func (t *term) runRound(ctx context.Context) error {
 	}
 	s.config.Logger.Info("wrote a new ring", "version", next.Version, "nodes", len(next.GetServingNodes()),
 		"partitions", len(next.Partitions), "placements", len(next.Placements),
-		"write_placement", next.GetWritePlacement().Number, "fence", next.Fence, "newest_replicas", next.Partitions[len(next.Partitions)-1].Replicas)
+		"write_placement", next.GetWritePlacement().Number, "fence", next.Fence,
+		"newest_replicas", next.Partitions[len(next.Partitions)-1].Replicas)
 	s.installRing(stored)
 	return nil
 }

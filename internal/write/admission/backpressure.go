@@ -14,8 +14,8 @@ const (
 	// Rates are averages with the time constant averagingTime, and their peaks decay with peakDecayTime.
 	averagingTime, peakDecayTime = 4 * time.Second, 30 * time.Second
 
-	// The cluster is saturated if a Load exceeds both of these. Below minPeerSaturation, the other nodes have room for this node's part
-	// of the publishing.
+	// The cluster is saturated if a Load exceeds both of these. Below minPeerSaturation, the other nodes have room for
+	// this node's part of the publishing.
 	minSaturation     = 0.85
 	minPeerSaturation = 0.75
 	// A saturation lasts for saturationTimeout, which bridges the dips of an overload.
@@ -23,12 +23,13 @@ const (
 	// Publishing is stalled after stallTimeout without a commit.
 	stallTimeout = 3 * time.Second
 
-	// A limit starts once the backlog has grown by the arrivals of maxGrowth. In a saturated cluster, maxSaturatedGrowth suffices, if the
-	// writes would not fit without the searches either.
+	// A limit starts once the backlog has grown by the arrivals of maxGrowth. In a saturated cluster,
+	// maxSaturatedGrowth suffices, if the writes would not fit without the searches either.
 	maxSaturatedGrowth = 6 * time.Second
 	maxGrowth          = 20 * time.Second
-	// It then moves the backlog toward what the node publishes in targetBacklogTime, and at least minBacklogBytesPerCore, which
-	// covers the slices in progress. A shortfall is admitted over fillTime, and an excess withheld over drainTime.
+	// It then moves the backlog toward what the node publishes in targetBacklogTime, and at least
+	// minBacklogBytesPerCore, which covers the slices in progress. A shortfall is admitted over fillTime, and an excess
+	// withheld over drainTime.
 	targetBacklogTime      = 6 * time.Second
 	minBacklogBytesPerCore = 128 << 20
 	fillTime, drainTime    = 15 * time.Second, 75 * time.Second
@@ -37,7 +38,8 @@ const (
 	// A limit ends once the backlog has been within half of its target for limitTimeout.
 	limitTimeout = 15 * time.Second
 
-	// The limit falls from the whole burst at minDiskUsage to the baseline at maxDiskUsage, where replicas begin to refuse its records.
+	// The limit falls from the whole burst at minDiskUsage to the baseline at maxDiskUsage, where replicas begin to
+	// refuse its records.
 	minDiskUsage, maxDiskUsage = 0.5, 0.75
 )
 
@@ -64,9 +66,9 @@ type Backlog struct {
 // their latency, admits more than the cluster can sustain, and the unpublished data grows. Each search of the tenant must read all
 // of it.
 //
-// A large backlog shows no overload: the catch-up after a fault has one too. Only its growth while publishing works does, so the
-// growth during a stall never counts, and only a filling disk limits a burst in an outage of the bucket. A limit then admits about the
-// rate of publishing, so the goodput stays level while the backlog drains.
+// A large backlog shows no overload: the catch-up after a fault has one too. Only its growth while publishing works
+// does, so the growth during a stall never counts, and only a filling disk limits a burst in an outage of the bucket. A
+// limit then admits about the rate of publishing, so the goodput stays level while the backlog drains.
 type Backpressure struct {
 	mutex sync.Mutex
 	// saturationTime is the last update at which the cluster was saturated.
@@ -81,8 +83,8 @@ type tenantBacklog struct {
 	// publishedBytes counts from commitTime, the last sample that has shown a commit.
 	publishedBytes float64
 	commitTime     time.Time
-	// growthBytes is the net growth of the backlog outside stalls, and saturatedGrowthBytes that of the present saturation,
-	// if publishing had got the time of the searches too.
+	// growthBytes is the net growth of the backlog outside stalls, and saturatedGrowthBytes that of the present
+	// saturation, if publishing had got the time of the searches too.
 	growthBytes, saturatedGrowthBytes float64
 	// limitEnd is when the limit ends.
 	limitEnd time.Time
@@ -108,7 +110,8 @@ func (b *Backpressure) Update(load Load, backlogs map[string]Backlog, coreCount 
 		if backlog == nil {
 			backlog = &tenantBacklog{unpublishedBytes: float64(sample.UnpublishedBytes), commitTime: now}
 		} else {
-			backlog.addSample(now, max(elapsed, UpdateInterval), sample, load, now.Sub(b.saturationTime) < saturationTimeout)
+			backlog.addSample(now, max(elapsed, UpdateInterval), sample, load,
+				now.Sub(b.saturationTime) < saturationTimeout)
 		}
 		b.tenants[tenant] = backlog
 		backlog.updateLimit(now, load.DiskUsage, minBacklogBytesPerCore*float64(coreCount))
@@ -144,14 +147,16 @@ func getWeight(elapsed, timeConstant time.Duration) float64 {
 
 func (t *tenantBacklog) updateLimit(now time.Time, diskUsage, minBytes float64) {
 	targetBytes := max(t.peakPublishRate*targetBacklogTime.Seconds(), minBytes)
-	// A round shows its progress only when it commits.
+	// The backlog is least just after a commit, which through level 0 can take many seconds.
 	hasGrown := t.commitTime.Equal(now) && t.unpublishedBytes > targetBytes &&
-		(t.saturatedGrowthBytes > t.receiveRate*maxSaturatedGrowth.Seconds() || t.growthBytes > t.receiveRate*maxGrowth.Seconds())
+		(t.saturatedGrowthBytes > t.receiveRate*maxSaturatedGrowth.Seconds() ||
+			t.growthBytes > t.receiveRate*maxGrowth.Seconds())
 	maxMultiple := math.Inf(1)
 	if t.receiveRate > 0 && (hasGrown || now.Before(t.limitEnd) && t.unpublishedBytes > targetBytes/2) {
 		t.limitEnd = now.Add(limitTimeout)
 		excessBytes := t.unpublishedBytes - targetBytes
-		rate := max(t.publishRate-min(excessBytes/drainTime.Seconds(), excessBytes/fillTime.Seconds()), minAdmittedShare*t.publishRate)
+		rate := max(t.publishRate-min(excessBytes/drainTime.Seconds(), excessBytes/fillTime.Seconds()),
+			minAdmittedShare*t.publishRate)
 		maxMultiple = t.baselineMultiple * rate / t.receiveRate
 	}
 	if diskUsage > minDiskUsage {

@@ -14,10 +14,10 @@ import (
 // clusterModel is a cluster whose one large tenant offers BurstFactor times its baseline until burstEnd. Rates are in multiples of that
 // baseline, and sizes in seconds of it.
 type clusterModel struct {
-	// capacity is the speed of publishing. Each commit takes a slice of at least a second of the baseline, or with usesRounds the
-	// whole backlog.
-	capacity   float64
-	usesRounds bool
+	// capacity is the speed of publishing. Each commit takes a slice of at least a second of the baseline, or with
+	// commitsWholeBacklog the whole backlog.
+	capacity            float64
+	commitsWholeBacklog bool
 	// From stallStart, publishing waits for stallTime without using the CPU.
 	stallTime time.Duration
 	// searchShare, unless it is 0, is what searches take beside publishing. They also fill all other time.
@@ -37,7 +37,7 @@ const (
 
 // runBurst returns the mean admitted rate and the largest backlog of each modelPeriod.
 func (c clusterModel) runBurst(backpressure *Backpressure) (rates, backlogs []float64) {
-	const smoothingSeconds, minRoundSize = 1.5, 2 * BurstFactor
+	const smoothingSeconds, minCommitSize = 1.5, 2 * BurstFactor
 	step := UpdateInterval.Seconds()
 	rates, backlogs = make([]float64, burstEnd/modelPeriod), make([]float64, burstEnd/modelPeriod)
 	var backlog, commitSize, remainingSize float64
@@ -52,8 +52,8 @@ func (c clusterModel) runBurst(backpressure *Backpressure) (rates, backlogs []fl
 		backlog += rate * step
 		rates[now/modelPeriod] += rate * step / modelPeriod.Seconds()
 		backlogs[now/modelPeriod] = max(backlogs[now/modelPeriod], backlog)
-		if commitSize == 0 && backlog >= minRoundSize {
-			if commitSize = backlog; !c.usesRounds {
+		if commitSize == 0 && backlog >= minCommitSize {
+			if commitSize = backlog; !c.commitsWholeBacklog {
 				commitSize = capacity * step
 			}
 			remainingSize = commitSize
@@ -90,7 +90,7 @@ func TestBackpressureAdmitsABurstThatFits(t *testing.T) {
 		"a slowdown at the start":      {capacity: 13, slowTime: 15 * time.Second},
 		"a minute of one slow node":    {capacity: 8, hasIdlePeers: true, recoveredCapacity: 12},
 	} {
-		for _, cluster.usesRounds = range []bool{false, true} {
+		for _, cluster.commitsWholeBacklog = range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				if rates, _ := cluster.runBurst(&Backpressure{}); slices.Min(rates) < BurstFactor-1e-9 {
 					t.Errorf("%s, %+v: the admitted multiples are %.2f, expected %d", name, cluster, rates, BurstFactor)
@@ -127,17 +127,18 @@ func TestBackpressureBoundsTheBacklogOfAnOverloadInSecondsOfWork(t *testing.T) {
 	}
 }
 
-func TestBackpressureBoundsTheBacklogOfRounds(t *testing.T) {
+func TestBackpressureBoundsABacklogWithRareCommits(t *testing.T) {
 	const maxWorkSeconds = 30
 	for _, loadFactor := range []float64{1.1, 1.5, 3} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster := clusterModel{capacity: BurstFactor / loadFactor, usesRounds: true}
+			cluster := clusterModel{capacity: BurstFactor / loadFactor, commitsWholeBacklog: true}
 			rates, backlogs := cluster.runBurst(&Backpressure{})
 			var meanRate float64
 			for _, rate := range rates {
 				meanRate += rate / float64(len(rates))
 			}
-			if meanRate < 0.8*cluster.capacity || slices.Max(backlogs[len(backlogs)-2:]) > maxWorkSeconds*cluster.capacity {
+			if meanRate < 0.8*cluster.capacity ||
+				slices.Max(backlogs[len(backlogs)-2:]) > maxWorkSeconds*cluster.capacity {
 				t.Errorf("%+v: the admitted multiples are %.1f, and the backlogs %.0f", cluster, rates, backlogs)
 			}
 		})

@@ -20,8 +20,9 @@ const (
 // SegmentCounts holds the TCP segments that a machine has sent, and those of them that it has had to send again.
 type SegmentCounts struct{ Sent, Lost float64 }
 
-// ReadSegmentCounts returns the counts of the process's network namespace, or the zero value on a system without /proc. A retransmission
-// that the receiver reports as a duplicate does not count, since any pause of the receiving machine causes those.
+// ReadSegmentCounts returns the counts of the process's network namespace, or the zero value on a system without /proc.
+// A retransmission that the receiver reports as a duplicate does not count, since any pause of the receiving machine
+// causes those.
 func ReadSegmentCounts() SegmentCounts {
 	self, err := procfs.Self()
 	if err != nil {
@@ -35,8 +36,8 @@ func ReadSegmentCounts() SegmentCounts {
 	return SegmentCounts{Sent: *snmp.OutSegs, Lost: *snmp.RetransSegs - *netstat.TCPDSACKRecv}
 }
 
-// LossDetector tells a full link from busy CPUs. Both add about 100 ms to a push, but only the link then loses packets, and so
-// delays other tenants by retransmission timeouts. The zero value is ready for use.
+// LossDetector tells a full link from busy CPUs. Both add about 100 ms to a push, but only the link then loses packets,
+// and so delays other tenants by retransmission timeouts. The zero value is ready for use.
 type LossDetector struct {
 	previous, recent SegmentCounts
 	lossTime         time.Time

@@ -59,8 +59,8 @@ type WindowRequest struct {
 	// Priority orders the tenants, lowest first. Among equal ones, the tenant that holds the least goes first. It is the admitted
 	// multiple of the baseline for a tenant above it, and otherwise 0.
 	Priority float64
-	// IsExcess means that the tenant is bursting, so that an overload shortens its queue. Slow uploads can hide for seconds
-	// that it is above its baseline.
+	// IsExcess means that the tenant is bursting, so that an overload shortens its queue. Slow uploads can hide for
+	// seconds that it is above its baseline.
 	IsExcess bool
 	// IsPrefetched means that the body crosses the link even if the push is refused, unlike those of most other pushes.
 	IsPrefetched bool

@@ -117,7 +117,8 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	return index < 0
 }
 
-// RecordRefusal makes w overloaded for a refusal by another limit, which a long queue here would only turn into slow refusals.
+// RecordRefusal makes w overloaded for a refusal by another limit, which a long queue here would only turn into slow
+// refusals.
 func (w *Window) RecordRefusal() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

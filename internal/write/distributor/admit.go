@@ -15,8 +15,8 @@ import (
 // Bursting tenants have their own window, with a lower target. It therefore closes first, and the window of the other
 // tenants closes only if the traffic within baselines is itself too much (I9). The sizes are for each core.
 //
-// Publishing and searches keep the CPUs of a cluster with room busy too, which adds up to 150 ms to each push, and the backlog limit
-// finds a lack of CPU time. So the burst's target is low only while a link is full.
+// Publishing and searches keep the CPUs of a cluster with room busy too, which adds up to 150 ms to each push, and the
+// backlog limit finds a lack of CPU time. So the burst's target is low only while a link is full.
 const (
 	minBurstWindowBytes    = 512 << 10
 	burstTargetDelay       = 200 * time.Millisecond
@@ -31,7 +31,8 @@ var (
 	errBurstLimited = status.Errorf(status.RateLimited,
 		"the cluster is overloaded: the tenants furthest above their baselines are temporarily limited; nothing of this push was stored")
 	errBacklogLimited = status.Errorf(status.RateLimited,
-		"the cluster is overloaded: the tenant's burst arrives faster than it can be written to the bucket; nothing of this push was stored")
+		"the cluster is overloaded: the tenant's burst arrives faster than it can be written to the bucket; "+
+			"nothing of this push was stored")
 	errOverloaded = status.Errorf(status.Unavailable, "the cluster is overloaded: earlier pushes take too long to be acknowledged")
 )
 
@@ -103,7 +104,8 @@ func (j *pushJob) recordExpansion(rawBytes int64) {
 }
 
 func (j *pushJob) newWindowRequest(burst admission.Burst) admission.WindowRequest {
-	request := admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes, IsExcess: burst.IsActive}
+	request := admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes,
+		IsExcess: burst.IsActive}
 	// A few pushes are many times the baseline of a small tenant, which must not wait behind those that may be refused.
 	if burst.IsAboveBaseline {
 		request.Priority = burst.BaselineMultiple

@@ -30,30 +30,33 @@ func (d *Distributor) UpdateBackpressure(load admission.Load, backlogs map[strin
 	d.backpressure.Update(load, backlogs, sched.GetCoreCount())
 }
 
-// backlogRoute is what the backlog limits of two nodes mean for a push. One node can be behind in a cluster that has room, so a
-// member of the shard refuses only what its last target would refuse too.
+// backlogRoute is what the backlog limits of two nodes mean for a push. One node can be behind in a cluster that has
+// room, so a member of the shard refuses only what its last target would refuse too.
 type backlogRoute int
 
 const (
-	// routeNormally accepts a refusal by the target. With routeHereIfRefused, this node has room, and processes the push after one.
+	// routeNormally accepts a refusal by the target. With routeHereIfRefused, this node has room, and processes the
+	// push after one.
 	routeNormally backlogRoute = iota
 	routeHereIfRefused
 	routeElsewhere
 	routeNowhere
 )
 
-// selectBacklogRoute requires j.state.mutex. A node outside the shard has no backlog. Without the limit of its target, it would read and
-// forward each body before the refusal.
+// selectBacklogRoute requires j.state.mutex. A node outside the shard has no backlog. Without the limit of its target,
+// it would read and forward each body before the refusal.
 func (d *Distributor) selectBacklogRoute(j *pushJob, burst admission.Burst) backlogRoute {
 	if !burst.IsAboveBaseline {
 		return routeHereIfRefused
 	}
 	exceeds := func(maxMultiple float64) bool { return maxMultiple > 0 && burst.BaselineMultiple > maxMultiple }
 	exceedsOwn := exceeds(d.backpressure.GetMaxMultiple(j.state.id))
-	exceedsRemote := !j.isForwarded && time.Now().Before(j.state.remoteLimitExpiry) && exceeds(j.state.remoteMaxMultiple)
+	exceedsRemote := !j.isForwarded && time.Now().Before(j.state.remoteLimitExpiry) &&
+		exceeds(j.state.remoteMaxMultiple)
 	current := d.config.Rings.Current()
 	hasChoice := !j.isForwarded && len(d.getDistributors(current, j.state).targets) == 0 &&
-		current.GetClusterVersion() >= backlogLimitFeature.Version && !d.config.Peers.IsOutlier(d.config.Server.GetPeer())
+		current.GetClusterVersion() >= backlogLimitFeature.Version &&
+		!d.config.Peers.IsOutlier(d.config.Server.GetPeer())
 	switch {
 	case hasChoice && !exceedsOwn:
 		return routeHereIfRefused
@@ -77,7 +80,8 @@ func (d *Distributor) forwardToOtherMember(ctx context.Context, r *ring.Ring, j 
 	index, condition := d.config.Peers.SelectTarget(members, peer.Healthy, func(index int) bool {
 		return members[index].ID == d.config.NodeID
 	})
-	if index < 0 || condition > peer.Slow || j.bodyBytes > maxForwardedBytes || !j.request.CanForward(r.GetClusterVersion()) {
+	if index < 0 || condition > peer.Slow || j.bodyBytes > maxForwardedBytes ||
+		!j.request.CanForward(r.GetClusterVersion()) {
 		d.countRefusal(causeBacklog)
 		d.countUndecoded(j, outcomeRateLimited)
 		return push.Rejection{}, errBacklogLimited

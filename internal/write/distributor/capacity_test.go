@@ -54,11 +54,13 @@ func TestGrowingBacklogRefusesOnlyABurstAndBeforeItsBodyIsRead(t *testing.T) {
 	_, err := sender.Push(t.Context(), request)
 	checkNoError(t, err)
 	checkEqual(t, true, testutil.ToFloat64(sender.metrics.refusals.WithLabelValues(string(causeBacklog))) > 0)
+	checkEqual(t, true, sender.burstWindow.IsOverloaded())
 }
 
 func TestBacklogOfOneMemberRefusesNothing(t *testing.T) {
 	c := startCluster(t, 3)
-	c.rings.Set(ringtest.Modify(t, c.rings.Current(), func(state *ring.State) { state.ClusterVersion = backlogLimitFeature.Version }))
+	c.rings.Set(ringtest.Modify(t, c.rings.Current(),
+		func(state *ring.State) { state.ClusterVersion = backlogLimitFeature.Version }))
 	c.limits.BaselineBytesPerSecond = 1
 	limited, others := c.getMembers()[0], c.getMembers()[1:]
 	limited.forwardHedgeDelay, others[0].forwardHedgeDelay = time.Hour, time.Hour

@@ -143,8 +143,8 @@ func New(config Config) *Distributor {
 	return d
 }
 
-// Run renews leases, keeps the connections of relays open, watches for packet loss, and discards the state of idle tenants
-// until ctx is canceled.
+// Run renews leases, keeps the connections of relays open, watches for packet loss, and discards the state of idle
+// tenants until ctx is canceled.
 func (d *Distributor) Run(ctx context.Context) error {
 	sweep := time.NewTicker(sweepInterval)
 	defer sweep.Stop()

@@ -157,7 +157,8 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body, Mapping: header.Mapping,
 		Nonce: header.Nonce,
-	}, batching: header.Batching, settingsVersion: header.SettingsVersion, firstArrival: header.FirstArrival, isForwarded: true}
+	}, batching: header.Batching, settingsVersion: header.SettingsVersion, firstArrival: header.FirstArrival,
+		isForwarded: true}
 	if header.Report != nil {
 		d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { limiter.ApplyForwardedReport(*header.Report) })
 	}

@@ -70,15 +70,18 @@ func newMetrics(d *Distributor) metrics {
 	newCounterVector := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
 	}
-	waitSeconds := newCounterVector("window_wait_seconds_total", "Time for which stored pushes have waited for the window.", "window")
+	waitSeconds := newCounterVector("window_wait_seconds_total",
+		"Time for which stored pushes have waited for the window.", "window")
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: prefix + "store_duration_seconds", Help: "Time from the end of the wait for the window until a push is stored.",
+		Name:    prefix + "store_duration_seconds",
+		Help:    "Time from the end of the wait for the window until a push is stored.",
 		Buckets: []float64{0.025, 0.1, 0.25, 1},
 	}, []string{"window"})
 	windows := map[bool]windowMetrics{}
 	for name, window := range map[string]*admission.Window{"burst": d.burstWindow, "baseline": d.baselineWindow} {
 		labels := prometheus.Labels{"window": name}
-		windows[window == d.burstWindow] = windowMetrics{waitSeconds.WithLabelValues(name), durations.WithLabelValues(name)}
+		windows[window == d.burstWindow] = windowMetrics{waitSeconds.WithLabelValues(name),
+			durations.WithLabelValues(name)}
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: prefix + "window_bytes", Help: "Bytes of pushes that this node may have in progress.", ConstLabels: labels,
 		}, func() float64 {
@@ -93,15 +96,17 @@ func newMetrics(d *Distributor) metrics {
 		})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: prefix + "packet_loss_ratio", Help: "Recent fraction of the sent TCP segments that were lost. Bursts yield early from 0.003.",
+		Name: prefix + "packet_loss_ratio",
+		Help: "Recent fraction of the sent TCP segments that were lost. Bursts yield early from 0.003.",
 	}, d.lossDetector.GetLossRatio)
 	if d.config.Registerer != nil {
 		d.config.Registerer.MustRegister(tenantCollector{d})
 	}
 	entries := newCounterVector("entries_total", "Entries of pushes that were answered with 2xx or 400.", "outcome")
 	m := metrics{
-		windows:         windows,
-		refusals:        newCounterVector("refused_pushes_total", "Attempts to store a push that this node has ended with 429 or 503.", "cause"),
+		windows: windows,
+		refusals: newCounterVector("refused_pushes_total",
+			"Attempts to store a push that this node has ended with 429 or 503.", "cause"),
 		acceptedEntries: entries.WithLabelValues(outcomeNames[outcomeAccepted]),
 		rejectedEntries: entries.WithLabelValues(outcomeNames[outcomeInvalid]),
 		batchedPushes:   newCounter("batched_pushes_total", "Small pushes that were held, to share messages and syncs."),

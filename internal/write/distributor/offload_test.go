@@ -38,3 +38,22 @@ func TestSaturatedCoordinatorForwardsPushesAndKeepsItsTokens(t *testing.T) {
 		t.Errorf("the coordinator has %.0f tokens; expected about %.0f", actual, expected)
 	}
 }
+
+func TestOutlierForwardsItsPushesAndBusyTargetsGetNone(t *testing.T) {
+	const busyReport, outlierReport = 1 << 24, 1 << 25
+	c := startCluster(t, 12)
+	newJob := func(node *testNode) *pushJob { return &pushJob{state: node.getTenant(testTenant)} }
+	member := c.getMembers()[0]
+	c.recordSaturation(member)
+	member.config.Peers.RecordLoad(member.server.GetPeer(), outlierReport)
+	waitUntil(t, "the outlier selects another member", func() bool {
+		_, isRemote := member.selectDistributor(c.rings.Current(), newJob(member))
+		return isRemote
+	})
+
+	sender := c.getNonMember()
+	targets := c.listTargets(sender)
+	sender.config.Peers.RecordLoad(targets[0].server.GetPeer(), busyReport)
+	target, _ := sender.selectDistributor(c.rings.Current(), newJob(sender))
+	checkEqual(t, targets[1].config.NodeID, target.ID)
+}

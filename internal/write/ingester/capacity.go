@@ -153,7 +153,8 @@ func (c *capacity) addRestored(records []*replica.Record) {
 	}
 }
 
-// getUsage returns the largest fraction that records, or the WAL segments that they keep, fill of the disk limit or of the index limit.
+// getUsage returns the largest fraction that records, or the WAL segments that they keep, fill of the disk limit or of
+// the index limit.
 func (c *capacity) getUsage() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -35,7 +35,8 @@ func (p *partition) startReplica(stored *storedReplica) {
 			Rank: max(0, members.GetRank(i.config.NodeID)), Generation: i.config.Registration.Generation,
 			CreationGenerations: members.Generations, Writer: i.incarnation, Disk: i.config.Disk.identity.Proof, Policy: policy,
 			HasUnreadableFiles: i.log.HasSkippedSegments(),
-			IsBusy:             i.config.IsBusy, IsOutlier: i.config.IsOutlier, UsesSlices: i.config.UsesSlices, Packer: p,
+			IsBusy:             i.config.IsBusy, IsOutlier: i.config.IsOutlier, UsesSlices: i.config.UsesSlices,
+			Packer:         p,
 			PreviousMarker: i.config.Registration.PreviousStop.GetMarker(ring.Node{ID: i.config.NodeID, Generation: i.config.Registration.Generation}, members),
 		}, p, stored.state, stored.notices)
 		kept, unneeded := p.replica.Restore(stored.records, func(record *replica.Record) bool { return p.verifyRecord(record) == nil })
