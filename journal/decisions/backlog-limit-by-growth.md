@@ -35,3 +35,15 @@ the capacity for 15 s would refuse a burst that fits.
 - **A threshold on the share of writes.** It either hid an overload beside searches, or refused a burst that fits alone. The growth under saturation now counts as if publishing had had the searches' time.
 - **A refusal by each limited node.** In `--scenario scale-out --scale 0.4`, the cluster took the whole burst 30 s after five nodes had joined, but 5 to 40 pushes a second still got 429 from single
   nodes that were behind. Such a node now forwards them, and refuses only while its target does too.
+
+A second such run, at d049b533, accepted 40,400, 22,400 and 26,800 lines/s, with a p99 of 1.05 s. Both had a dip from second 40 to 60, whose cause was not found.
+
+## Operations at a peak
+
+One run of each, with `--scale 0.4 --incident-rate 0.3` on four cores. No answer was wrong.
+
+| Scenario | Pushes | Searches |
+| --- | --- | --- |
+| `scale-in` | No 503; p99 0.34 s in the 10 s of the stop | Incident searches took up to 2 to 7 s after the stop |
+| `scale-out`, from 4 to 9 nodes | From 23,000 to 37,000 lines/s within 20 s, and the whole burst of 38,000 within 40 s. The host's cores were then full | Fail in the overload, with refusals of up to 45 s |
+| `cold-restart` | None refused; p99 0.3 to 0.55 s in the catch-up | **The large tenant's probes all fail for the 80 s of the catch-up**, though they took 0.15 s during the outage |

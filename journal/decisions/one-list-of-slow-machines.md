@@ -76,3 +76,20 @@ of the retries, they handled 23,000 packets a second instead of 18,000.
 A node with a queue now gives up its slices and forwarded pushes, and then is unready for seconds, outside the list. Making it an outlier would move tables about once a second. With 12 nodes on four cores, one behind
 a link of 26 Mbit/s and 400 ms of queue, other tenants' p99 in the first 10 s of a burst was 0.22 s instead of 1.83 s, and no attempt failed instead of 16. That is one run each. A first version, which
 required some saturation, let that node return too early, and gave 1.33 s on a link of 32 Mbit/s.
+
+## Full links, with slices
+
+`congested-cluster` at 37132b07, on four cores, with [the method of the earlier runs](refusals-before-the-body.md). Slices read no level 0, so the links now carry about 18,000 lines/s, and the
+tool's default burst **is no overload any more**. "Agents" ignore `Retry-After`; with a queue, each sends no new push while it retries one.
+
+| Offered lines/s; clients | Runs passed | Lines/s | Lowest/peak | Others' p99, s | Others refused |
+| --- | --- | --- | --- | --- | --- |
+| 16,700 | 5 of 5 | 16,700 | 97 to 100% | 0.25 to 0.38 | 0 |
+| 19,600 | 1 of 1 | 17,700 | 93% | 0.93 | 0 |
+| 19,600; agents with a queue | 0 of 1: a p99 of 1.5 s after 30 s | 18,000 | 96% | 0.86 | 0 |
+| 48,000 | 0 of 1 | 17,300 | 92% | **4.0** | 1 |
+| 48,000; agents with a queue | 0 of 1 | 17,600 | 92% | **1.4** | 0 |
+| 20,800; agents without a queue, at b59d6b17; at c5c249a5 | 0 of 2 | 12,600; 12,500 | **57%; 64%** | **18; 9.5** | 1,313; 315 |
+
+The first 10 s set the p99 of a threefold burst, since its bodies cross the link until the first refusals have shrunk the receive buffers. Agents without a queue still collapse the links: 1,000
+refusals a second each cost a handshake and 7 KB, or a whole body on a reused connection. Those costs are estimates, and no remedy was tried.
