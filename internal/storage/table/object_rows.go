@@ -199,6 +199,7 @@ func (s *Service) planLoads(key tableKey, objects []missingObject) (loads []*loa
 func (s *Service) loadRows(callerContext context.Context, t *servedTable, objects []missingObject) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(callerContext), loadTimeout)
 	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
 	t.expectObjects(objects, t.key.Range.Count)
 	defer t.expectObjects(nil, 1)
 	loads := s.planLoads(t.key, objects)

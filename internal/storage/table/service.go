@@ -78,6 +78,9 @@ type Service struct {
 	metrics     serviceMetrics
 	// decodeSlots bounds the objects whose rows this node decodes at once.
 	decodeSlots *semaphore.Weighted
+	// lifetime ends with Run. It ends the loads that outlast their requests, for which a stopping server would wait.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 
 	// mutex guards the remaining fields, and is never held during a wait.
 	mutex   sync.Mutex
@@ -108,7 +111,9 @@ func New(config Config) *Service {
 	config.Horizon = cmp.Or(config.Horizon, DefaultHorizon)
 	config.ReservationTimeout = cmp.Or(config.ReservationTimeout, DefaultReservationTimeout)
 	environment := config.Store.Environment()
+	lifetime, endLifetime := context.WithCancel(context.Background())
 	return &Service{
+		lifetime: lifetime, endLifetime: endLifetime,
 		config: config, environment: environment, metrics: newServiceMetrics(config.Registerer),
 		decodeSlots: environment.NewSemaphore(maxConcurrentDecodes),
 		tables:      map[tableKey]*servedTable{}, tenants: map[string]*tenantState{},
@@ -143,6 +148,7 @@ func (s *Service) RegisterMethods(server *transport.Server) {
 func (s *Service) Run(ctx context.Context) error {
 	var preloads sync.WaitGroup
 	defer preloads.Wait()
+	context.AfterFunc(ctx, s.endLifetime)
 	preloads.Go(func() {
 		for s.environment.Sleep(ctx, preloadInterval) == nil {
 			s.PreloadTables(ctx)

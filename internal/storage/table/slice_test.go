@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
@@ -151,4 +153,23 @@ func TestStandbyReplacesATableWithoutALoadOrASecondWrite(t *testing.T) {
 	finishSecond := c.startSlowSlice(0, c.newSource(), newRun(0, 700))
 	require.Equal(t, [2]int{1, 1}, [2]int{finishFirst(), finishSecond()})
 	require.Equal(t, [2]float64{700, loadedCount}, [2]float64{float64(c.countCheckedEntries()), testutil.ToFloat64(c.nodes[4].metrics.loadedRows)})
+}
+
+func TestLoadEndsWithItsService(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4, nil)
+	c.publishRun(newRun(0, 500))
+	missing := missingObject{newObject(&c.listObjects()[0]), useIndex}
+	c.nodes[0].config.DiskCache.Remove(missing.getRowsKey())
+	loader := c.nodes[3]
+	c.bucket.SetHook(func(ctx context.Context, operation bucket.Operation, _ string, apply func() error) error {
+		if operation != bucket.OperationReadRange {
+			return apply()
+		}
+		loader.endLifetime()
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	served := require.Value(loader.ensureTable(tableKey{Tenant: testTenant, Range: Range{Count: 1}}))
+	require.ErrorIs(t, loader.loadRows(t.Context(), served, []missingObject{missing}), context.Canceled)
 }
