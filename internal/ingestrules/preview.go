@@ -6,6 +6,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
+	"ringlog/internal/status"
 )
 
 const (
@@ -67,6 +68,9 @@ func (s *Set) PreviewRule(ruleIndex int, stored []logql.Entry, limits push.Limit
 			example.Result = new(newExampleText(key, &entry))
 		}
 		preview.Examples = append(preview.Examples, example)
+	}
+	if e.sizeError != nil {
+		return preview, status.Errorf(status.InvalidArgument, "the replacements expand an entry beyond %d bytes", e.sizeLimit)
 	}
 	return preview, e.getError()
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
 	"ringlog/internal/require"
@@ -268,4 +269,11 @@ func BenchmarkDecodePush(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*lineCount), "ns/line")
 		})
 	}
+}
+
+func TestPreviewRefusesAReplacementThatExpandsALineBeyondItsMemory(t *testing.T) {
+	rule := `[{"action":"redact","query":"{}","pattern":"a","replacement":"` + strings.Repeat("b", maxReplacementBytes) + `"}]`
+	stored := logql.Entry{Line: strings.Repeat("a", 10_000), Stream: model.Labels{{Name: model.ServiceNameLabel, Value: "s"}}}
+	_, err := require.Value(Compile([]byte(rule))).PreviewRule(0, []logql.Entry{stored}, testLimits)
+	require.ErrorCode(t, err, status.InvalidArgument)
 }
