@@ -66,7 +66,11 @@ func readOriginalDeletions(
 	ctx, cancel := context.WithTimeout(ctx, originalTimeout)
 	defer cancel()
 	original, err := target.OpenLocation(*location)
-	if err != nil {
+	if errors.Is(err, bucket.ErrNoCredentials) && !isTrusted {
+		// No request was sent, so nothing indicates that the original is lost.
+		return nil, newUntrustedSourceError("it is on another store than --bucket; pass its URL as --deletions-from, with " +
+			"--deletions-from-credentials-file, or the URL of --from if it is lost")
+	} else if err != nil {
 		return nil, err
 	}
 	cluster, err := identity.ReadStatus(ctx, original)

@@ -2,11 +2,16 @@ package backup
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"ringlog/internal/bucket"
+	_ "ringlog/internal/bucket/azure"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/model"
 	"ringlog/internal/require"
@@ -113,6 +118,22 @@ func TestRestoreDoesNotDropTheDeletionsOfAnOriginalThatAnswers(t *testing.T) {
 		require.NoError(t, backups.restoreBackup(target, RestoreOptions{IsDeletionSourceTrusted: true}))
 		require.Equal(t, 2, len(readLifecycle(t, target).DeleteRequests))
 	}
+}
+
+func TestRestoreIntoAnotherKindOfStoreNeedsASourceOfDeletions(t *testing.T) {
+	t.Parallel()
+	cluster, backups := startCurrentCluster(t), startBucket(t)
+	require.NoError(t, cluster.createBackup(backups.Client))
+	restored := inventoryReader{backups, require.Value(readInventory(t.Context(), backups, Newest))}
+	keyPath := filepath.Join(t.TempDir(), "account-key")
+	require.NoError(t, os.WriteFile(keyPath, []byte("a2V5"), 0o600))
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	target := require.Value(bucket.Open(bucket.Config{URL: "azblob://logs?endpoint=" + server.URL, CredentialsFile: keyPath}))
+	_, err := findLaterDeletions(t.Context(), restored, target, false, newReporter(t))
+	requireErrorContains(t, err, "--deletions-from")
+	_, err = findLaterDeletions(t.Context(), restored, target, true, newReporter(t))
+	require.NoError(t, err)
 }
 
 func TestQueryOfAProcessedRequestStaysOnlyWhileABackupNeedsIt(t *testing.T) {
