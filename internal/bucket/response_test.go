@@ -83,6 +83,21 @@ func TestForeignResponseIsNeitherSuccessNorAbsence(t *testing.T) {
 	requests.Wait()
 }
 
+func TestReadOfAMissingObjectIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	client := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/missing") {
+			requestCount.Add(1)
+		}
+		store.ServeHTTP(writer, request)
+	}).openBucket(t)
+	_, _, err := client.Get(t.Context(), "missing", "")
+	require.ErrorIs(t, err, bucket.ErrNotFound)
+	require.ErrorIs(t, client.ReadRange(t.Context(), "missing", 0, make([]byte, 1)), bucket.ErrNotFound)
+	require.Equal(t, 2, requestCount.Load())
+}
+
 func TestUploadDamagedInTransitIsSentAgain(t *testing.T) {
 	var putCount atomic.Int64
 	client := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {

@@ -62,6 +62,22 @@ func TestSlicesOfScatteredTimestampsEndChecked(t *testing.T) {
 	})
 }
 
+func TestDamagedObjectsStopNoSlice(t *testing.T) {
+	runWithSliceNode(t, func(t *testing.T, f *fixture) {
+		original := f.newRecord(push{largeTenant, 20, 5, time.Minute})
+		requireNoError(t, f.publishSlice(original))
+		holder := f.listObjects(largeTenant)[0]
+		restore := f.corruptObject(holder.Key(), holder.Section.Length-1)
+		// The table of a new node cannot load the holder, so the slice must check none of its entries.
+		f.flusher = f.newCompactor()
+		requireNoError(t, f.publishSlice(original, f.newRecord(push{largeTenant, 20, 5, time.Minute})))
+		restore()
+		f.requireKinds(100, 0, 200)
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireFinalForm()
+	})
+}
+
 // The owner of an earlier release cannot publish a large tenant's sections without this node.
 func TestOfferOfAnEarlierReleaseCommitsItsIntactSectionsAndNoRecord(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
