@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// maxNarrowRange is the longest interval of rounds. A longer range can list most of a large tenant's unpublished
-	// data.
+	// A range over maxNarrowRange can list most of a large tenant's unpublished data.
 	maxNarrowRange = 10 * time.Second
 	// A query over more than maxSearchRange is heavy.
 	maxSearchRange = 2 * time.Hour

@@ -182,7 +182,7 @@ func (c *testCluster) publishRun(partition int, layout runLayout) {
 	mustSucceed(0, merged.Err())
 	mustSucceed(0, prober.Flush())
 	change.Add = c.uploadRun(transaction, entries[probe.Absent], layout)
-	layout.isChecked, layout.isSpare = false, partition%2 == 1 // As a slice does, and otherwise as a round does.
+	layout.isChecked, layout.isSpare = false, partition%2 == 1 // Spare as in a slice, or else unchecked.
 	change.Add = append(change.Add, c.uploadRun(transaction, entries[probe.EarlierCopy], layout)...)
 	layout.isSpare, layout.hasOnlyLaterCopies = true, true
 	change.Add = append(change.Add, c.uploadRun(transaction, entries[probe.Copy], layout)...)

@@ -9,7 +9,7 @@
 //   - A sketch of another block's text, or of one label, after a few searches that found nothing in its cached frames.
 //   - The aggregate of an object, if the query has few series and does not call now, and no deletion applies. It saves
 //     the scan if the steps divide the object in the same way.
-//   - The matches of a filtered count in an object of a round, which save the scan for any steps.
+//   - The matches of a filtered count in an object of a slice, which save the scan for any steps.
 //
 // No answer depends on a cache: a disk that takes over 2 s is a miss, and a task that meets corrupt data is repeated
 // from the bucket.
@@ -77,7 +77,7 @@ func New(config Config) *Services {
 	logs.RegisterProcedures(taskRunner)
 	labels.RegisterProcedures(taskRunner)
 	metricsConfig := metrics.Config{
-		MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache, NewSum: labels.NewSum,
+		MaxSeries: config.MaxSeries, Memory: config.Memory, NewSum: labels.NewSum,
 	}
 	metricsConfig.Tables, metricsConfig.UsesTables, metricsConfig.Registerer = config.Tables, config.UsesTables, config.Registerer
 	metrics.RegisterProcedures(taskRunner, metricsConfig)

@@ -85,7 +85,7 @@ func (s *sequenceCounters) allocateSequence(isLargeTenant bool) uint64 {
 	return s.sequence
 }
 
-// allocateTenantID returns the next ID in the series of a large tenant. Rounds publish the records of one tenant, so a shared series
+// allocateTenantID returns the next ID in the series of a large tenant. Slices publish the records of one tenant, so a shared series
 // would give the ID sets a range for each record. A series has its own writer: incarnation, offset by a sequence that never repeats.
 func (s *partitionState) allocateTenantID(incarnation model.Incarnation, tenant string) model.ID {
 	id, isKnown := s.lastTenantIDs[tenant]

@@ -197,7 +197,7 @@ func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
 	state.slotTime += duration
 	// One tenant's overrun must not suspend its whole class for a multiple of that time.
 	charge := class.getVirtualTime(min(duration, overrunTimeout))
-	// Flushes and rounds lend each other their weights, so that the share of pushes or searches does not change with each round.
+	// Flushes and slices lend each other their weights, so that the share of pushes or searches does not change with each slice.
 	if class == Flush && s.classes[Round].queue.CountWaiters() == 0 || class == Round && s.classes[Flush].queue.CountWaiters() == 0 {
 		charge /= 2
 	}

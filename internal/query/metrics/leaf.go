@@ -162,7 +162,7 @@ func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, base []
 				if usesSummaries {
 					parameters.Summaries = append(parameters.Summaries, block.Extent{Offset: object.SummaryOffset, Length: object.SummaryLength})
 				} else if hasLineFilter {
-					// Only the parts of rounds have a placement key. Dashboards repeat their queries over those.
+					// Only the objects of slices have a placement key. Dashboards repeat their queries over those.
 					parameters.CachesMatches = append(parameters.CachesMatches, object.PlacementKey != 0)
 				}
 			}
@@ -175,7 +175,7 @@ func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, base []
 }
 
 // needsNoHeads reports whether the summaries of base will answer leaf, whatever its steps. Each has the service and the level, and
-// those of rounds have timestamps.
+// those of slices have timestamps.
 func needsNoHeads(leaf *logql.Leaf, base []plan.Source) bool {
 	names := leaf.Pipeline.GetLabelNames()
 	for _, matcher := range leaf.Pipeline.Selector() {

@@ -41,7 +41,6 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/control"
-	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -64,8 +63,6 @@ type Config struct {
 	// MaxSeries bounds the series of a result. Below the default, it also bounds those that a query aggregates without passes.
 	MaxSeries int
 	Memory    *memory.Manager
-	// DiskCache may have digest tables.
-	DiskCache *diskcache.Cache
 	// NewSum serves the tasks of ComputeSum.
 	NewSum SumFactory
 	// Tables serves the counts of large tenants while UsesTables returns true. Without UsesTables, it may be nil.

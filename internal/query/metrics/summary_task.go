@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxPrefixBytes is the first read of a summary. It covers that of a round's part whole, so the disk cache has its pages.
+	// maxPrefixBytes is the first read of a summary. It covers that of a slice whole, so the disk cache has its pages.
 	maxPrefixBytes = 256 << 10
 	// maxFetchBytes bounds the reads of one round trip.
 	maxFetchBytes = 8 << 20

@@ -21,7 +21,7 @@ const (
 	// maxAttempts lets each replica of a record have one.
 	maxAttempts = model.ReplicaCount
 	// A batch is late after a hedge delay plus lateFactor times its expected duration. That delay follows the tail of the durations
-	// of recent batches, so on a busy cluster it covers the tasks that merely share a core with a flush or a round.
+	// of recent batches, so on a busy cluster it covers the tasks that merely share a core with a flush or a slice.
 	defaultMinHedgeDelay = 150 * time.Millisecond
 	maxHedgeDelay        = 2 * time.Second
 	lateFactor           = 3
