@@ -63,4 +63,5 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 - 1,000 alert rules should fire within 90 s. With 100 groups at 1 minute, 100,000 lines/s and three nodes on an overloaded machine, one run had
   all after 81 s, and one had 898 after 91 s, with 2,000 more evaluations of unknown cause. None failed. Rules share no scan.
 - Rule groups take 24 KiB each from the cache, and nothing limits them once that is empty.
-- An owner that fails while it sends from memory leaves its successor to repeat up to 30 s of alerts and samples.
+- An owner that fails while it sends from memory leaves its successor to repeat up to 30 s of alerts and samples. The successor also lacks every change of the
+  outage: with faults of the owner in outages of the bucket, all 20 seeds of the former comparison with an ideal evaluator fail, by late alerts or by ones that fire before `for`.

@@ -38,8 +38,8 @@ type Status struct {
 	ID string
 	// Binding is an opaque value that each Rebind and Restore changes. It is empty in an identity of the first release.
 	Binding string
-	// IsBackup is set after MarkBackupDestination, and IsRestoring while a Restore is unfinished.
-	IsBackup, IsRestoring bool
+	// IsRestoring is set while a Restore is unfinished.
+	IsRestoring bool
 	// RestoreSource is the source of the last Restore, until a Rebind.
 	RestoreSource string
 	// FirstID is Identity.FirstID.
@@ -57,7 +57,7 @@ func ReadStatus(ctx context.Context, store bucket.Bucket) (Status, error) {
 	value := stored.Value
 	targetURL, err := readMoveTarget(ctx, store, value.Binding)
 	return Status{
-		ID: value.ID, Binding: value.Binding, IsBackup: value.Stage == stageBackup, IsRestoring: value.isRestoring(),
+		ID: value.ID, Binding: value.Binding, IsRestoring: value.isRestoring(),
 		RestoreSource: value.RestoreSource, FirstID: value.FirstID, MoveTarget: targetURL,
 	}, err
 }
