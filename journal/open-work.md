@@ -16,7 +16,8 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 1. Tenants below 3 MiB/s are 41% of the load, and are written about five times. Give slices to smaller tenants: it also saves their flush and publication, 7% of the CPU time in the burst.
 2. No run at full size was long enough for a join, which takes about 20 µs of each sliced line, or for a tiered merge.
 3. Spare runs are merged one at a time on the owner, and each step lists 16,384 objects.
-4. The memory of a collection, 8 bytes an object, is not reserved. The arrivals of a tenant that never had a manifest are not collected.
+4. At full size, 310 MB/s of reads remain that no search makes. Count the publications that miss the disk cache, and the objects that workers prefetch.
+5. The memory of a collection, 8 bytes an object, is not reserved. The arrivals of a tenant that never had a manifest are not collected.
 
 ## Read path ([gate](decisions/query-gate.md), [partition tasks](decisions/partition-tasks.md), [sketches](decisions/encoder-sketches.md))
 

@@ -20,6 +20,9 @@ With 300 tenants on six nodes, 928 bytes read a line fell to 2. The next full-si
 That run also made 16,000 listing requests a second, for at least 1.5% of its CPU time. Its 30,000 tenants were new, and the proof of that lists each of 88 endpoints twice.
 The tenants that a packing commits were too few to share listings. They now share those of the packed ones (`03b19096`). One endpoint has no such cost.
 
+The full run of `4ea045b6` wrote 591 and read 84 bytes a line at the baseline, and 425 and 64 in the burst, with 207 listing requests a second. It writes more than before because
+its publications keep up. About 310 MB/s of its baseline's reads are not those of searches. They may be publications of objects that another replica has flushed; that was not confirmed.
+
 ## A burst of slices
 
 `BenchmarkBurstOfSlices` commits 170 objects at a time to a bucket in memory, with the cache of a node with 16 GiB. A search lists 15 minutes. One run each on two cores,
