@@ -32,12 +32,13 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 3. The owner still passes over each object, at 1.5 µs, and lists each record. Deltas, totals on the owner and partition tasks for counts are not built.
 4. A first filtered count costs 65 ns a line. Statistics, volumes and queries with several leaves or passes use no subqueries.
 
-## Push path ([refusals](decisions/refusals-before-the-body.md), [congested links](decisions/congested-links.md), [slow nodes](decisions/slow-and-stopping-nodes.md))
+## Push path ([slow machines](decisions/one-list-of-slow-machines.md), [backlog limit](decisions/backlog-limit-by-growth.md), [refusals](decisions/refusals-before-the-body.md))
 
-1. Machines that lose half of their CPU time alternate between ready and unready, and set the tail of every request.
-2. The burst window yields to a link's delay, and 40 to 53 nodes reported one, with a fifth of their time idle. Compare a run without that signal. The 429s of the window and of the backlog limit have no separate metric.
-3. The backlog limit was never run with slices before that run, where it began too late.
-4. Congestion changed the ring. Nothing freezes it while many partitions lag.
+1. The production burst still gets 429 for 0.05% of its pushes, and other tenants' p99 is 0.21 to 0.47 s. A node that cannot carry its share returns from each congestion within 24 s, and refuses until the next.
+   Rank such a node among the outliers, whose list is mostly full, and let a burst window that alone is slow not yield.
+2. A threefold overload of the links gives other tenants a p99 of 1.4 to 4 s, and agents that neither obey `Retry-After` nor queue still collapse them.
+3. An overload's goodput is 79 to 91% of its peak, which includes the 6 s of backlog before the limit. Limited nodes forward pushes that their targets then refuse.
+4. After a cold restart with a backlog, the large tenant's searches fail until the catch-up ends. The scenarios `rolling-restart` and `agents-return` were not run with slices.
 5. [A line costs 56 µs](measurements/cost-of-a-line.md) instead of 40, a push of three lines 4.6 ms instead of 1, and a one-line push 275 µs instead of 60. The largest steps left are slices
    for tenants below 3 MiB/s, a longer [alignment](decisions/aligned-appends.md) at a higher p99, and [two copies](decisions/third-copy-as-a-hedge.md). The AWS SDK raised the CPU time of bucket requests by half.
 

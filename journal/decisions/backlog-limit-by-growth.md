@@ -47,3 +47,6 @@ One run of each, with `--scale 0.4 --incident-rate 0.3` on four cores. No answer
 | `scale-in` | No 503; p99 0.34 s in the 10 s of the stop | Incident searches took up to 2 to 7 s after the stop |
 | `scale-out`, from 4 to 9 nodes | From 23,000 to 37,000 lines/s within 20 s, and the whole burst of 38,000 within 40 s. The host's cores were then full | Fail in the overload, with refusals of up to 45 s |
 | `cold-restart` | None refused; p99 0.3 to 0.55 s in the catch-up | **The large tenant's probes all fail for the 80 s of the catch-up**, though they took 0.15 s during the outage |
+
+On [20 nodes of 6 cores](../measurements/overload-with-slices.md), the median node's records stayed at 0.9 to 1.3 GB through a burst of 3 minutes with a kill, and over 95% of the refusals were this limit's.
+The goodput in each 30 s was 79 to 91% of that of the first. Forwards rose from 4,000 to 5,700 a second while the limit held.

@@ -77,6 +77,10 @@ A node with a queue now gives up its slices and forwarded pushes, and then is un
 a link of 26 Mbit/s and 400 ms of queue, other tenants' p99 in the first 10 s of a burst was 0.22 s instead of 1.83 s, and no attempt failed instead of 16. That is one run each. A first version, which
 required some saturation, let that node return too early, and gave 1.33 s on a link of 32 Mbit/s.
 
+At [the full size](../measurements/full-size-several-owners.md), with this and other changes, a burst of 5 minutes got 4,800 refusals instead of 155,000 in half that time. Other tenants' p99 was 0.12 to 0.17 s at the
+baseline and 0.21 to 0.47 s in the burst, except for 2.7 s in its first minute, in which generators dropped 4,100 pushes unsent. Nodes became congested about 50 times a minute, and only the killed one changed the ring.
+Most of the remaining refusals were those of one node with 30% of steal time, each time that it returned. The list was at its limit for half of the run, which ended 75 of 134 verdicts.
+
 ## Full links, with slices
 
 `congested-cluster` at 37132b07, on four cores, with [the method of the earlier runs](refusals-before-the-body.md). Slices read no level 0, so the links now carry about 18,000 lines/s, and the
