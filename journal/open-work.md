@@ -39,7 +39,7 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 2. A threefold overload of the links gives other tenants a p99 of 1.4 to 4 s, and agents that neither obey `Retry-After` nor queue still collapse them.
 3. An overload's goodput is 79 to 91% of its peak, which includes the 6 s of backlog before the limit. Limited nodes forward pushes that their targets then refuse.
 4. After a cold restart with a backlog, the large tenant's searches fail until the catch-up ends. The scenarios `rolling-restart` and `agents-return` were not run with slices.
-5. [A line costs 56 µs](measurements/cost-of-a-line.md) instead of 40, a push of three lines 4.6 ms instead of 1, and a one-line push 275 µs instead of 60. The largest steps left are slices
+5. [A line costs 61 µs](measurements/cost-of-a-line.md) instead of 40, a push of three lines 4.6 ms instead of 1, and a one-line push 275 µs instead of 60. The largest steps left are slices
    for tenants below 3 MiB/s, a longer [alignment](decisions/aligned-appends.md) at a higher p99, and [two copies](decisions/third-copy-as-a-hedge.md). The AWS SDK raised the CPU time of bucket requests by half.
 
 ## Web page

@@ -2,7 +2,9 @@
 
 **Question.** A line of 1.5 KB must cost 40 µs at the production baseline. Where does the time go, and what is the limit of each stage?
 
-**Answer: 56 µs, with the final encoding of the smaller tenants still due. The target is missed.** The limits add up to 18 µs, but no function of Ringlog has over 2.2% of the time.
+**Answer: 61 µs instead of 65 in the second minute of the production load (4ea045b6), and 52 in the burst. The target is missed.** The first minute costs 55, before
+the smaller tenants are published, and the minute after the burst 66 to 72.
+The limits add up to 18 µs, but no function of Ringlog has over 2.2% of the time.
 
 ## Stages
 
@@ -44,7 +46,7 @@ Both variants ran at once on four CPUs, once each. Two equal binaries differ by 
 | --- | --- |
 | Pooled forwards, no buffer above TLS, the WAL's checksum while cached, Huffman arrays off the stack (88b36b7e, in d6a115ef) | 2% together |
 | Eight hashes before their table exchanges in the record encoder (d7e5cfaf, in d6a115ef) | A third of that function in a benchmark, or 0.3 µs |
-| SHA-256 in 16 lanes of AVX-512, prefetching in slices (877d09ea) | 1,045 → 477 ns a line in a benchmark; 40% of the stage on `dense` and on `varied-bulk` |
+| SHA-256 in 16 lanes of AVX-512, prefetching in slices (877d09ea) | 1,045 → 477 ns a line in a benchmark; 40% of the stage on `dense` and on `varied-bulk`, but only 17% on 126 nodes, relative to the final encoding |
 | A rolling prefetch in tables | 36% of that stage on `varied-bulk` |
 | One growth of the stack before a bucket request (09bb3051) | 2% of a short `varied-mixed` |
 | [The third copy as a hedge](../decisions/third-copy-as-a-hedge.md), off by default | 12% |
