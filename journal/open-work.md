@@ -4,11 +4,11 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 
 ## Write path ([slices](decisions/slices.md), [their coordination](decisions/slice-coordination.md), [table nodes](decisions/table-nodes.md), [spare objects](decisions/spare-objects.md))
 
-1. Commits within 5 s at p99 are not shown for the largest tenant: the benchmark's records drop the tenant label of `ringlog_ingester_sliced_entries_total`. A slice with copies still takes two or more cycles of the owner.
+1. Only 37 to 84% of the sliced lines of a burst are committed within 5 s. The largest tenant's share is unknown, because the benchmark's records drop the tenant label of `ringlog_ingester_sliced_entries_total`. A slice with copies still takes two or more cycles of the owner.
 2. The owner's cycle is a validation and about five bucket round trips in series. The next validation could run during the PUT.
 3. A tenant that sends under 3.2 MB/s to a partition waits up to 10 s for its slice to fill.
 4. A commit with an unknown outcome encodes its slices again. Uploading the same bytes under new keys would do.
-5. Standbys double the memory of the tables, also on three nodes with many large tenants. A shortage shortens both horizons alike.
+5. Standbys double the memory of the tables, also on three nodes with many large tenants. A shortage shortens both horizons alike, and began near the end of a full burst.
 6. Entries over 5.5 minutes late, and a tenant's lines before it counts as large, stay unchecked until compaction.
 
 ## Compaction and the catalog ([compacting slices](decisions/compacting-slices.md), [catalog](decisions/catalog-at-full-size.md))

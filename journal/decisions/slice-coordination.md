@@ -31,9 +31,14 @@ One run of `d6a115ef` on the same 126 nodes, with a burst of 150 s and a kill. I
 | `Replica.advance`, share of the CPU time | 9.8% | 1.8% |
 | Lines of all large tenants that were committed within 5 s; 15 s | Not measured | 46 to 70%; 98.7 to 100% |
 
-**The target of 5 s at p99 for the largest tenant was not shown.** The ages include about 60 smaller tenants, whose slices take up to 10 s to fill. On average, a
+**The target of 5 s at p99 is missed.** The ages include about 60 smaller tenants, whose slices take up to 10 s to fill. On average, a
 slice took 0.05 s to reserve, 1.0 s to write (0.1 s of it the claim), 0.1 s to send its rows, and 1.3 to 2.0 s to commit. The owner's commits
 took 0.6 s on average over its tenants. They included a wait of up to 0.5 s for the receipts of all replicas, which the next commit no longer shares (`80853ca3`).
+
+A second run, with standbys and a burst of 5 minutes, committed 5.5M to 6.2M lines/s in slices, with 44 to 63 GB on the replicas. In each 30 s, 37 to 84% of those lines were
+committed within 5 s, and at least 99.8% within 15 s. The slow periods had 0.4 to 0.6 s for each write of the largest tenant's owner, which lost a fifth of its CPU time.
+Four slices were encoded again, until the tables ran out of memory near the end. Then 107 were, because each new second evicted about ten from before the burst, and the
+horizon passed the margin of their claims. A full table now has a margin of 90 s instead of 30; that has not run at this size.
 
 An overload of 20 nodes with a kill, at `502c8e73`, sent no large tenant to level 0, and encoded two slices again.
 

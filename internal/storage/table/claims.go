@@ -10,7 +10,8 @@ const (
 	// claimTimeout is the time after its last renewal at which a claim ends.
 	claimTimeout = 10 * time.Second
 	// maxClaimMarginSeconds is how far the rows that a claim accepts stay ahead of the horizon, which moves while their slice
-	// is encoded. The margin of a short horizon is a quarter of its length.
+	// is encoded. The margin of a short horizon is a quarter of its length. So is that of a table without enough memory: each
+	// second of a burst evicts ten earlier ones.
 	maxClaimMarginSeconds = 30
 )
 
@@ -112,7 +113,11 @@ func (t *Table) claimRows(request *claimRequest, now time.Time) ([]Kind, error) 
 	if err != nil {
 		return nil, err
 	}
-	minSecond += min(max(t.current.name.NewestSecond-minSecond, 0)/4, maxClaimMarginSeconds)
+	margin := max(t.current.name.NewestSecond-minSecond, 0) / 4
+	if t.horizon <= t.current.name.MinSecond {
+		margin = min(margin, maxClaimMarginSeconds)
+	}
+	minSecond += margin
 	kinds := make([]Kind, 0, request.Rows.countRows())
 	for _, group := range request.Rows {
 		if group.Second >= minSecond && group.countRows() > 0 {
