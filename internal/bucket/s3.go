@@ -2,18 +2,17 @@ package bucket
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	smithyendpoints "github.com/aws/smithy-go/endpoints"
-	"github.com/aws/smithy-go/middleware"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 )
 
 const (
@@ -23,120 +22,136 @@ const (
 	maxListPageBytes = ListPageSize * (8 << 10)
 )
 
-// s3Driver is the Driver of S3.
+// s3Driver is the Driver of S3. It uses the AWS SDK for credentials and signatures. The SDK's client would add nothing to what transport
+// must check itself, and its middleware costs more than the rest of a small request; see journal/decisions/three-object-stores.md.
 type s3Driver struct {
-	client *s3.Client
-	url    bucketURL
+	transport *s3Transport
+	url       bucketURL
+	// address is the URL of the bucket, with a trailing slash.
+	address string
 	// verifiesCRC is set by selectChecksum.
 	verifiesCRC atomic.Bool
 }
 
-// fixedEndpoint is the URL of a bucket. It replaces the SDK's rules, which take longer than the rest of a request.
-type fixedEndpoint url.URL
-
-func (e fixedEndpoint) ResolveEndpoint(context.Context, s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
-	return smithyendpoints.Endpoint{URI: url.URL(e)}, nil
+func newS3Driver(parsedURL bucketURL, endpoint *url.URL, transport *s3Transport) *s3Driver {
+	address := parsedURL.getS3Address(endpoint)
+	return &s3Driver{transport: transport, url: parsedURL, address: strings.TrimSuffix(address.String(), "/") + "/"}
 }
 
-// newS3Driver gives the SDK no credentials, because transport signs the requests.
-func newS3Driver(parsedURL bucketURL, address *url.URL, transport *s3Transport) *s3Driver {
-	return &s3Driver{url: parsedURL, client: s3.New(s3.Options{
-		Region: parsedURL.region, EndpointResolverV2: fixedEndpoint(parsedURL.getS3Address(address)), HTTPClient: transport,
-		Credentials: aws.AnonymousCredentials{}, Retryer: aws.NopRetryer{}, ContinueHeaderThresholdBytes: -1,
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
-		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
-		APIOptions:                 []func(*middleware.Stack) error{v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware},
-	})}
+// sendRequest sends a request for the escaped target, which follows the address of the bucket. upload may be nil.
+func (d *s3Driver) sendRequest(ctx context.Context, method, target string, header http.Header, upload *Upload) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, d.address+target, nil)
+	if err != nil {
+		return nil, err
+	}
+	if request.Header = header; upload != nil && len(upload.Data) > 0 {
+		request.Body, request.ContentLength = io.NopCloser(upload.NewReader()), int64(len(upload.Data))
+	}
+	return d.transport.RoundTrip(request)
 }
 
-func quoteETag(etag ETag) *string { return new(`"` + string(etag) + `"`) }
+func escapeKey(key string) string { return httpbinding.EscapePath(key, false) }
 
-func unquoteETag(header *string) ETag { return ETag(strings.Trim(aws.ToString(header), `"`)) }
+func quoteETag(etag ETag) string { return `"` + string(etag) + `"` }
+
+func getETag(header http.Header) ETag { return ETag(strings.Trim(header.Get("ETag"), `"`)) }
 
 func (d *s3Driver) OpenObject(ctx context.Context, key string, options ReadOptions) (Download, error) {
-	input := s3.GetObjectInput{Bucket: &d.url.name, Key: &key}
+	header := http.Header{}
 	if options.Length > 0 {
-		input.Range = new(options.FormatRange())
+		header.Set("Range", options.FormatRange())
 	}
 	if options.Cached != "" {
-		input.IfNoneMatch = quoteETag(options.Cached)
+		header.Set("If-None-Match", quoteETag(options.Cached))
 	}
-	output, err := d.client.GetObject(ctx, &input)
+	response, err := d.sendRequest(ctx, http.MethodGet, escapeKey(key), header, nil) //nolint:bodyclose // The caller closes Download.Body.
 	if err != nil {
 		return Download{}, err
 	}
-	download := Download{Body: output.Body, Size: -1, ETag: unquoteETag(output.ETag)}
-	download.MatchesChecksum = download.ETag.isDigestOf
-	if output.ContentLength != nil {
-		download.Size = *output.ContentLength
-	}
-	return download, nil
+	etag := getETag(response.Header)
+	return Download{Body: response.Body, Size: response.ContentLength, ETag: etag, MatchesChecksum: etag.isDigestOf}, nil
 }
 
-func (d *s3Driver) newPutInput(key string, upload *Upload) *s3.PutObjectInput {
-	input := &s3.PutObjectInput{
-		Bucket: &d.url.name, Key: &key, Body: upload.NewReader(), ContentLength: new(int64(len(upload.Data))),
-		ServerSideEncryption: types.ServerSideEncryption(d.url.encryption),
+// putWithChecksum sends checksum in the header checksumName, and returns the header of the response.
+func (d *s3Driver) putWithChecksum(ctx context.Context, key string, upload *Upload, checksumName, checksum string) (http.Header, error) {
+	header := http.Header{"Content-Type": {"application/octet-stream"}}
+	header.Set(checksumName, checksum)
+	if d.url.encryption != "" {
+		header.Set("X-Amz-Server-Side-Encryption", d.url.encryption)
 	}
 	if d.url.kmsKeyID != "" {
-		input.SSEKMSKeyId = &d.url.kmsKeyID
+		header.Set("X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id", d.url.kmsKeyID)
 	}
 	if upload.IsConditional && upload.Expected == "" {
-		input.IfNoneMatch = new("*")
+		header.Set("If-None-Match", "*")
 	} else if upload.IsConditional {
-		input.IfMatch = quoteETag(upload.Expected)
+		header.Set("If-Match", quoteETag(upload.Expected))
 	}
-	return input
+	response, err := d.sendRequest(ctx, http.MethodPut, escapeKey(key), header, upload)
+	if err != nil {
+		return nil, err
+	}
+	return response.Header, response.Body.Close()
 }
 
 func (d *s3Driver) PutObject(ctx context.Context, key string, upload *Upload) (ETag, error) {
 	if etag, isDone, err := d.putWithCRC(ctx, key, upload); isDone {
 		return etag, err
 	}
-	input := d.newPutInput(key, upload)
-	input.ContentMD5 = new(computeContentMD5(upload.Data))
-	output, err := d.client.PutObject(ctx, input)
-	if err != nil {
-		return "", err
+	header, err := d.putWithChecksum(ctx, key, upload, "Content-MD5", computeContentMD5(upload.Data))
+	return getETag(header), err
+}
+
+// listingPage is the response to ListObjectsV2.
+type listingPage struct {
+	EncodingType, NextContinuationToken string
+	IsTruncated                         bool
+	Contents                            []struct {
+		Key          string
+		Size         int64
+		LastModified time.Time
 	}
-	return unquoteETag(output.ETag), nil
 }
 
 func (d *s3Driver) ListPage(ctx context.Context, prefix string, cursor Cursor) ([]ObjectInfo, *Cursor, error) {
-	input := s3.ListObjectsV2Input{Bucket: &d.url.name, Prefix: &prefix, MaxKeys: new(int32(ListPageSize)), EncodingType: types.EncodingTypeUrl}
+	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "max-keys": {strconv.Itoa(ListPageSize)}, "encoding-type": {"url"}}
 	if cursor.StartAfter != "" {
-		input.StartAfter = &cursor.StartAfter
+		query.Set("start-after", cursor.StartAfter)
 	} else if cursor.Token != "" {
-		input.ContinuationToken = &cursor.Token
+		query.Set("continuation-token", cursor.Token)
 	}
-	output, err := d.client.ListObjectsV2(ctx, &input)
+	// The signer rewrites the query in its canonical form.
+	response, err := d.sendRequest(ctx, http.MethodGet, "?"+query.Encode(), http.Header{}, nil)
 	if err != nil {
 		return nil, nil, err
 	}
-	page := make([]ObjectInfo, len(output.Contents))
-	for index, object := range output.Contents {
-		page[index] = ObjectInfo{Key: aws.ToString(object.Key), Size: aws.ToInt64(object.Size), Modified: aws.ToTime(object.LastModified)}
-		if output.EncodingType == types.EncodingTypeUrl {
-			if page[index].Key, err = url.QueryUnescape(page[index].Key); err != nil {
+	defer response.Body.Close()
+	var listing listingPage
+	if err := xml.NewDecoder(response.Body).Decode(&listing); err != nil {
+		return nil, nil, err
+	}
+	page := make([]ObjectInfo, len(listing.Contents))
+	for index, object := range listing.Contents {
+		page[index] = ObjectInfo{Key: object.Key, Size: object.Size, Modified: object.LastModified}
+		if listing.EncodingType == "url" {
+			if page[index].Key, err = url.QueryUnescape(object.Key); err != nil {
 				return nil, nil, err
 			}
 		}
 	}
-	if !aws.ToBool(output.IsTruncated) {
+	if !listing.IsTruncated {
 		return page, nil, nil
 	}
-	if len(page) == 0 && aws.ToString(output.NextContinuationToken) == "" {
+	if len(page) == 0 && listing.NextContinuationToken == "" {
 		return nil, nil, errors.New("a truncated page of the listing has neither a key nor a continuation token")
 	}
-	return page, &Cursor{Token: aws.ToString(output.NextContinuationToken)}, nil
+	return page, &Cursor{Token: listing.NextContinuationToken}, nil
 }
 
 func (d *s3Driver) DeleteObject(ctx context.Context, key string) error {
-	_, err := d.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &d.url.name, Key: &key})
-	return err
-}
-
-// isListRequest reports whether request is that of ListPage.
-func isListRequest(request *http.Request) bool {
-	return strings.Contains(request.URL.RawQuery, "list-type=")
+	response, err := d.sendRequest(ctx, http.MethodDelete, escapeKey(key), http.Header{}, nil)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
 }

@@ -10,13 +10,14 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"golang.org/x/sync/errgroup"
 )
 
 // Every upload carries a checksum that the store verifies (I10). Content-MD5 is the one that all S3 implementations verify,
 // but it takes 1.5 ns a byte, many times as long as CRC-32C. Put therefore uses CRC-32C once the endpoint has refused a wrong one.
 // PutIf keeps Content-MD5: it commits a change, so it could not be repeated if its response showed that nothing was verified.
+
+const crcHeader = "X-Amz-Checksum-Crc32c"
 
 // Verify is Sharded.Verify. It also selects the checksum of each endpoint.
 func (c *Client) Verify(ctx context.Context) error {
@@ -39,9 +40,7 @@ func (d *s3Driver) selectChecksum(ctx context.Context, shard *remoteBucket) erro
 	putWithChecksumOf := func(checksummed string) error {
 		ctx, cancel := context.WithTimeout(ctx, baseAttemptTimeout)
 		defer cancel()
-		input := d.newPutInput(shard.prefix+key, &Upload{Data: []byte(content)})
-		input.ChecksumCRC32C = new(ComputeCRC([]byte(checksummed)))
-		_, err := d.client.PutObject(ctx, input)
+		_, err := d.putWithChecksum(ctx, shard.prefix+key, &Upload{Data: []byte(content)}, crcHeader, ComputeCRC([]byte(checksummed)))
 		return err
 	}
 	if putWithChecksumOf(content) == nil {
@@ -65,16 +64,13 @@ func (d *s3Driver) putWithCRC(ctx context.Context, key string, upload *Upload) (
 	if upload.IsConditional || !d.verifiesCRC.Load() {
 		return "", false, nil
 	}
-	checksum, input := ComputeCRC(upload.Data), d.newPutInput(key, upload)
-	input.ChecksumCRC32C = &checksum
-	output, err := d.client.PutObject(ctx, input)
-	if err == nil && aws.ToString(output.ChecksumCRC32C) != checksum || errors.Is(classifyError(OperationPut, err), ErrRejected) {
+	checksum := ComputeCRC(upload.Data)
+	header, err := d.putWithChecksum(ctx, key, upload, crcHeader, checksum)
+	if err == nil && header.Get(crcHeader) != checksum || errors.Is(classifyError(OperationPut, err), ErrRejected) {
 		d.verifiesCRC.Store(false)
 		return "", false, nil
-	} else if err != nil {
-		return "", true, err
 	}
-	return unquoteETag(output.ETag), true, nil
+	return getETag(header), true, err
 }
 
 func computeContentMD5(data []byte) string {

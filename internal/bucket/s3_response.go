@@ -14,7 +14,7 @@ const maxErrorBodyBytes = 64 << 10
 
 // checkResponse returns an error unless response is the one that S3 gives when request succeeds.
 func checkResponse(request *http.Request, response *http.Response) error {
-	isListing := isListRequest(request)
+	isListing := request.URL.RawQuery != ""
 	isOK := response.StatusCode == http.StatusOK
 	if request.Method == http.MethodGet && !isListing && isObjectResponse(request, response) {
 		return nil
@@ -62,7 +62,7 @@ func isObjectResponse(request *http.Request, response *http.Response) bool {
 	return false
 }
 
-// isListingPage is needed because the SDK takes any XML document for an empty listing.
+// isListingPage is needed because any XML document decodes as an empty listing.
 func isListingPage(body []byte) bool {
 	decoder := xml.NewDecoder(bytes.NewReader(body))
 	for {

@@ -11,7 +11,7 @@ import (
 
 const unsignedPayload = "UNSIGNED-PAYLOAD"
 
-// s3Transport lies between the S3 SDK and one server. It does what the SDK cannot: it signs with the server's own time, so that no
+// s3Transport sends requests to one server. It signs with the server's own time, so that no
 // wrong clock causes RequestTimeTooSkewed, and it turns every response other than the store's own success into an error.
 type s3Transport struct {
 	endpoint *endpoint
@@ -36,14 +36,8 @@ func (t *s3Transport) getSigner(secretAccessKey string) *v4.Signer {
 	return signer
 }
 
-// Do implements s3.HTTPClient. The SDK builds a new request for each call.
-func (t *s3Transport) Do(request *http.Request) (*http.Response, error) {
-	// A proxy may change Accept-Encoding, which would break the signature, and some stores refuse the SDK's parameter x-id.
-	request.Header.Del("Accept-Encoding")
-	request.Host = request.URL.Host
-	if !isListRequest(request) {
-		request.URL.RawQuery = ""
-	}
+// RoundTrip adds the signature to request.
+func (t *s3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	client, reading, hasForeignDate := t.endpoint.client, t.endpoint.getState().clockReading, t.hasForeignDate.Load()
 	signingTime := client.now()
 	if reading.IsValid() && !hasForeignDate {
