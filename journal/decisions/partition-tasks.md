@@ -1,54 +1,70 @@
 # Partition tasks
 
-**Status: off by default** (`--experimental-partition-tasks`), and only for filtered backward searches.
+Every log search uses them from cluster version 3 on. Counts, labels, tails, queries with an `interval` and the lookups of ties keep the listing.
 
 ## Problem
 
-At the production baseline of 7bdf6f3e, listings took twice the CPU time of all scans. Since afbbd42f, one node coordinates all queries of a
-tenant, so the coordinator's cost for each source can no longer spread over the cluster.
+At the production baseline of 7bdf6f3e, listings took twice the CPU time of all scans. Since afbbd42f, a tenant's owner coordinates its queries, so the cost of each
+source no longer spreads over the cluster. A first version, for filtered backward searches, was in [the production run of 94c957e7](../measurements/full-size-with-slices.md).
+Its text searches took 4 to 10 s at the median, on half-idle nodes. The owner's metrics show why:
 
-A profile of 30 one-core nodes at afbbd42f (a tenant on all 30 partitions, 12 searches offered a second, 20 s, on a crowded host) had 63.8 CPU seconds:
+- **Those seconds were retries.** A search ran for about 1.5 s, so 6 a second filled the 8 permits, and the gate refused 31 to 40 attempts a second.
+- A search waited for the slowest of 126 nodes in each of several round trips. A hedge came after up to 2 s plus three times the usual duration, within a budget that a slow node
+  uses up in a second. A task on a fast replica also sent its records to the first holder, slow or not.
+- Three paths listed all records on the owner: probes, which have no filter; each window of objects after the first; and each failed task. In the burst, merging those lists
+  took 12 of the owner's 101 CPU seconds, outside any slot, and making them took 9% of the cluster's CPU time.
+- The run did not record why tasks failed. By the code, a task failed on a newer ring, without memory for its list, and after three listings that had each lost a record to a commit.
+  Each of those listings started the scan again, so a scan that outlasts a commit interval could not finish.
 
-| Work | CPU seconds |
-| --- | --- |
-| Tasks | 15.0 |
-| Listings on the replicas | 2.4: CBOR 0.7, record lists 0.8 |
-| Listings on the coordinators | 2.2: CBOR 0.9, merging the records 0.6 |
-| The rest of the coordinators | About 3.7 |
+## Design
 
-A benchmark with sources of 8 entries gave the coordinator 3.5 µs for each object: 160 ms for the 45,000 of a bursting service. A sixth of that formatted keys.
+A replica lists its partition on itself and one peer, scans the records as their coordinator, and returns the listing without its records. The owner applies the checks of an
+ordinary listing to those, and only then reads the manifest. The result is a set, so no root has to be fixed first.
 
-## Options
+| Question | Options | Choice |
+| --- | --- | --- |
+| A task fills its quota | Start again with a larger one; continue | Continue. Two quorums may show one record as a record and as a level-0 object, so the query scans the objects of *all* its listings |
+| A record is committed during a task | Start again; replan; keep records | Replan, and keep the progress of the other records. The replan drops no new record, so its listing alone is covered |
+| A task fails on all replicas | List everything; fail; run it on the owner | On the owner. That costs the listing of one partition, and keeps the errors and partial answers of a listing |
+| A newer ring | List everything; repeat the tasks | Repeat them |
+| Objects after the records | Phases from 1 MiB an entry; a prediction | The matches among the records predict the weight, so a rare text takes one phase and one window |
+| Small shards | A listing below 8 partitions; tasks for all | For all: they helped after a stall on 3 nodes, and every cluster test now runs them. They add one round trip, about 1 ms on one machine |
+| A listing for one new line | Walk the backlog; an index | Time bounds for each 64 records |
+| Sharing a listing among queries | On the owner; on the replica; none | None. A shared one must start after all its queries, which adds up to a round trip just where a peer is slow. A probe costs the same with any backlog, and the gate bounds their number |
 
-| Option | Result |
-| --- | --- |
-| Omit the set of flushed IDs from a listing that has no level-0 object | On by default. The set has a range for each writer, so a listing of a large tenant was quadratic in the cluster's size. No record of the listing can be in it |
-| Share one listing among concurrent queries | Not built. At 6 to 12 searches a second and 20 ms a listing, few would share |
-| One source for a run of consecutive records | Not built. Counts, ties and tails name single records, and a commit splits a run |
-| Fix a root first, and keep records for 5 s after their commit | Not needed for log queries: their result is a set, so the manifest may be read after the tasks, as it is after a listing |
-| **A replica lists its partition and scans the records as their coordinator** | Built. It reuses the quorum read and the search unchanged, and returns the listing without its records |
+## What failed
 
-## How it stays right
-
-- The coordinator applies the checks of an ordinary listing (ring confirmation, requirement) to the returned responses, and only then reads the manifest.
-- A task never continues another. A replan inside a task, or a second task with a larger quota, lists again and scans from the start. Two listings
-  may come from different quorums, and one may show as a level-0 object what the other shows as a record.
-- Any failure falls back to an ordinary listing. So do many ties at the limit, since resolving them needs the records again.
-
-A third of the seeds of the reference tests use the tasks, including those with deletions. `TestPartitionTasksMatchReference` adds moving data and failing tasks.
-Of four injected bugs, three failed it; the fourth, unresolved ties, got its own test. The real cluster matched the naive evaluator for 24 seeds
-(`go test ./test/differential -seeds 24 -serve-arg=--experimental-partition-tasks=1`).
+- The first version took the listing inside the snapshot. Moving it before the snapshot broke the check for a pack that replaces an object meanwhile, which would have hidden
+  that object's lines. Reading the code found it, and no test did (239dd320).
+- Hedging the last sixth of the tasks without a budget is wrong for 3 partitions: one of them often has all records, so its task ran on up to three nodes (52c5c92c).
+- The cap on scans of a backlog began after 60 ms at first. In the burst, 7 of 47 slots of searches were then in that class, although the backlog was stable at 4.5 s. It now begins after 150 ms.
 
 ## Measurements
 
-On 33 machines at a quarter of the production burst, without partition tasks, the owner spent about 0.5 cores on coordination with slices, and 1.4 with rounds
-and a backlog. In the latter run, most of that merged listings, and sorted, routed and replanned records. Those loops mostly wait for cache misses, so tuning them was dropped.
+[The short production burst](../measurements/full-size-short-burst.md) had e54a8ffe. The changes were not measured apart.
 
-On 8 local one-core nodes at 22,000 lines/s, two alternating runs each showed no difference: 63 and 65 µs a line without the tasks, 59 and 72 with them.
-That tenant has too few records. **The gain is therefore unmeasured.**
+| At 126 partitions | 94c957e7 | With e54a8ffe |
+| --- | --- | --- |
+| Text searches at the baseline, p50; failed | 4 to 10 s; 20 to 32% | 0.29 to 0.42 s; none |
+| Failed probes in the first minute of the burst | 39% | None |
+| Failed tasks in the burst | Nearly all searches had one | None of 5,800 attempts a second, before the kill. 3% were hedges that lost |
+| Slots of searches in the burst | 276 | 47, while the gate refused a third of the incident searches |
+
+Sequential round trips after the forwarding, as means of the logged queries of that burst:
+
+| Kind | Partition tasks: 126 calls, and 126 of a peer | Scatters to objects: about 190 calls |
+| --- | --- | --- |
+| Probe | 1.0 | 0.1 |
+| Text | 1.0 to 1.1 | 0.9 to 1.2 |
+| 1,000 lines of 10 s without a filter | 2.3 to 2.6; later ones call a few partitions | 2.0: a survey, and the entries |
+| Count | 1.3 to 1.5 listings of 252 calls | 2.5 to 2.9, of which two run together |
+
+Each round trip took 0.4 to 1 s in that burst, so the searches still failed at the gate. [Several owners](query-owners.md) has the causes.
 
 ## Not built
 
-- Tasks for counts. They need a root that is fixed first, records that outlast their commit, and source numbers that no listing determines.
-- Deltas of the object lists. The coordinator still lists, routes and encodes each object.
-- Tasks for searches without a filter, by level, or forward.
+- **One round trip for records and objects.** It needs a root that is fixed first, and replicas that list the records which they have released after that root.
+  The ingester can already read those for 5 s, but the replica does not know their versions.
+- **A read of one replica.** A task's listing took 31 ms on average and its scan 8 ms, and some nodes' listings took 60 to 140 ms. Those probably belong to partitions with two slow replicas, of which
+  25 slow nodes make about 12. No hedge avoids them. A slow replica would have to require the fast one in each write quorum, as replicas in sync do.
+- Tasks for counts and tails.

@@ -74,3 +74,11 @@ mixed. The comparison must be repeated on a quiet machine.
 | 7cee789a | None | 0.67 s; 0.73 s | 1.6; 1.7 |
 
 The panels' ranges are aligned to their step. Requests whose `end` differs share nothing.
+
+## Later changes
+
+**Narrow queries get half of the limit** (e54a8ffe). At 126 partitions, 36 probes a second of 0.25 s each filled 8 permits at the baseline.
+A wide shard also has [several owners](query-owners.md).
+
+**Slow dashboards** (6024ef72). The age of 3 s no longer limits the first 32 deferred queries while one finishes every 3 s. The model then refuses none of 30 panels of 2 s, and its other cases
+keep their limits. A fixed minimum alone would also defer 32 queries in each complete stall.
