@@ -36,8 +36,8 @@ type Request[Target comparable] struct {
 	MinHedgeDelay, SizeTime time.Duration
 	// IsLate, if not nil, replaces those three fields, for a call that can be compared with concurrent ones.
 	IsLate func(elapsed time.Duration) bool
-	// IsStraggler, if not nil, selects first attempts that are hedged without a budget, unless all other targets are Avoided.
-	// The caller must keep those few.
+	// IsStraggler, if not nil, selects first attempts that are hedged without a budget, unless all other targets are
+	// Avoided. The caller must keep those few.
 	IsStraggler func(elapsed time.Duration) bool
 	// IsSheddable means that a late attempt is not hedged. The call still moves on from a target that has failed.
 	IsSheddable bool
@@ -117,9 +117,11 @@ func Call[Target comparable, Result any](
 		// A target that was avoided from the start was the best one.
 		condition := table.GetCondition(target)
 		hasFailed := condition == Unreachable || condition == Avoided && latest.startCondition < Avoided && nextCondition < Avoided
-		isStraggler := len(attempts) == 1 && nextCondition < Avoided && request.IsStraggler != nil && request.IsStraggler(elapsed)
+		isStraggler := len(attempts) == 1 && nextCondition < Avoided && request.IsStraggler != nil &&
+			request.IsStraggler(elapsed)
 		isExempt := isOverdue(elapsed) || table.copyState(target).wasEjected(time.Now())
-		if nextCondition < Unreachable && (hasFailed || isStraggler || !request.IsSheddable && isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
+		if nextCondition < Unreachable && (hasFailed || isStraggler ||
+			!request.IsSheddable && isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
 			startNext()
 		}
 	}

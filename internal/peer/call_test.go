@@ -104,7 +104,8 @@ func TestStragglerIsHedgedOnceWithoutBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, targets := newFakeTable(), []*fakeTarget{{delay: time.Hour}, {delay: time.Second}, {}}
 		request := Request[*fakeTarget]{
-			Targets: targets, Acceptable: Slow, IsStraggler: func(elapsed time.Duration) bool { return elapsed >= pollInterval },
+			Targets: targets, Acceptable: Slow,
+			IsStraggler: func(elapsed time.Duration) bool { return elapsed >= pollInterval },
 		}
 		for number := range 3 * maxSavedHedges {
 			index, _ := Call(t.Context(), table, request, func(ctx context.Context, index int) (int, error) {

@@ -48,7 +48,8 @@ type testCluster struct {
 	deletions          atomic.Pointer[model.Deletions]
 	usesPartitionTasks atomic.Bool
 	// beforePartitionListing, unless it is nil, may delay or fail each call of ListPartition.
-	beforePartitionListing atomic.Pointer[func(ctx context.Context, request quorum.PartitionRequest, self model.NodeID) error]
+	beforePartitionListing atomic.Pointer[func(ctx context.Context, request quorum.PartitionRequest,
+		self model.NodeID) error]
 	// combinedListingCount counts the rounds of partition tasks, and wholeListingCount the other listings of records.
 	combinedListingCount, wholeListingCount atomic.Int64
 

@@ -59,7 +59,8 @@ func (c *testCluster) CombineSummaries(_ context.Context, r *ring.Ring, _ string
 // failPartitionListings makes the next count calls of ListPartition fail for each partition.
 func (c *testCluster) failPartitionListings(count int) {
 	callCounts := map[model.PartitionID]int{}
-	c.beforePartitionListing.Store(new(func(_ context.Context, request quorum.PartitionRequest, _ model.NodeID) (err error) {
+	c.beforePartitionListing.Store(new(func(_ context.Context, request quorum.PartitionRequest,
+		_ model.NodeID) (err error) {
 		c.withLock(func() {
 			if callCounts[request.Partition]++; callCounts[request.Partition] <= count {
 				err = status.Errorf(status.Unavailable, "injected")
@@ -84,7 +85,8 @@ func TestPartitionTasksMatchReference(t *testing.T) {
 					w.withLock(func() { w.afterList = move })
 				}
 				w.failPartitionListings(choose(w.random, 0, 0, 0, 1, model.ReplicaCount))
-				request := newLogRequest(w.choosePipeline(), choose(w.random, logs.Backward, logs.Forward), choose(w.random, 1, 2, 7, 50, 5000))
+				request := newLogRequest(w.choosePipeline(), choose(w.random, logs.Backward, logs.Forward),
+					choose(w.random, 1, 2, 7, 50, 5000))
 				w.checkLogRequest(t, request)
 				w.pushCopy(w.generateRuns(5, int64(round)), int64(60+round))
 				w.sortEntries()
@@ -118,7 +120,8 @@ func TestNoFailureOfPartitionTasksListsAllRecords(t *testing.T) {
 		},
 		"a replica has a newer ring": func(c *testCluster) {
 			newer := ringtest.Modify(t, c.ring, func(*ring.State) {})
-			c.beforePartitionListing.Store(new(func(_ context.Context, request quorum.PartitionRequest, _ model.NodeID) error {
+			c.beforePartitionListing.Store(new(func(_ context.Context, request quorum.PartitionRequest,
+				_ model.NodeID) error {
 				if request.RingVersion == newer.Version {
 					return nil
 				}
@@ -129,8 +132,10 @@ func TestNoFailureOfPartitionTasksListsAllRecords(t *testing.T) {
 		"a node stalls": func(c *testCluster) {
 			var stalledNode atomic.Pointer[model.NodeID]
 			first := c.ring.GetReadSet(testTenant)[0].ID
-			c.beforePartitionListing.Store(new(func(ctx context.Context, request quorum.PartitionRequest, self model.NodeID) error {
-				if request.Partition == first && (stalledNode.CompareAndSwap(nil, &self) || *stalledNode.Load() == self) {
+			c.beforePartitionListing.Store(new(func(ctx context.Context, request quorum.PartitionRequest,
+				self model.NodeID) error {
+				if request.Partition == first &&
+					(stalledNode.CompareAndSwap(nil, &self) || *stalledNode.Load() == self) {
 					<-ctx.Done()
 				}
 				return ctx.Err()

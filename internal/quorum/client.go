@@ -36,7 +36,8 @@ type Client struct {
 	OmitsThirdCopy bool
 	Zone           string
 
-	// IsSlow, which may be nil, selects the nodes that a listing asks only if the others do not suffice. It is set before the first use.
+	// IsSlow, which may be nil, selects the nodes that a listing asks only if the others do not suffice. It is set
+	// before the first use.
 	IsSlow func(model.Peer) bool
 
 	environment Environment
@@ -254,7 +255,8 @@ const (
 
 // readPartition returns the responses of a read quorum of p, in rank order. Under WithPartialListings, it may return fewer.
 // It asks the replica on the node preferred first, if there is one.
-func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partition, request listRequest, preferred model.NodeID,
+func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partition, request listRequest,
+	preferred model.NodeID,
 ) ([]listResponse, error) {
 	encoded, err := transport.Marshal(request)
 	if err != nil {

@@ -107,13 +107,13 @@ func (l Listing) Merge(earlier *Listing) Listing {
 	for _, object := range l.Objects {
 		isListed[objectKey{object.Partition, object.ID}] = true
 	}
-	l.Objects = slices.Concat(l.Objects, slices.DeleteFunc(slices.Clone(earlier.Objects), func(object ListedObject) bool {
-		return isListed[objectKey{object.Partition, object.ID}]
-	}))
+	isKnown := func(object ListedObject) bool { return isListed[objectKey{object.Partition, object.ID}] }
+	l.Objects = slices.Concat(l.Objects, slices.DeleteFunc(slices.Clone(earlier.Objects), isKnown))
 	l.PublishedThrough, l.Marks = max(l.PublishedThrough, earlier.PublishedThrough), mergeMarks(l.Marks, earlier.Marks)
 	if a, b := l.Requirement, earlier.Requirement; a != nil && b != nil && a.ManifestEpoch == b.ManifestEpoch {
 		l.Requirement = &catalog.Requirement{
-			MinVersion: max(a.MinVersion, b.MinVersion), Marks: mergeMarks(a.Marks, b.Marks), ManifestEpoch: a.ManifestEpoch,
+			MinVersion: max(a.MinVersion, b.MinVersion), Marks: mergeMarks(a.Marks, b.Marks),
+			ManifestEpoch: a.ManifestEpoch,
 		}
 	} else {
 		l.Requirement = nil

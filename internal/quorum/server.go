@@ -115,7 +115,8 @@ func (s *Server) HandleList(ctx context.Context, encoded []byte) (_ []byte, err 
 		return nil, status.Errorf(status.InvalidArgument, "decode a list request of %d bytes: %w", len(encoded), err)
 	}
 	// The listing of a backlog takes milliseconds. Without a slot, it would precede the pushes of all tenants.
-	slot, err := s.Scheduler.Acquire(ctx, sched.Request{Class: sched.Narrow, Tenant: request.Tenant, Priority: listingPriority})
+	slotRequest := sched.Request{Class: sched.Narrow, Tenant: request.Tenant, Priority: listingPriority}
+	slot, err := s.Scheduler.Acquire(ctx, slotRequest)
 	if err != nil {
 		return nil, err
 	}

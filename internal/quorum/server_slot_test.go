@@ -24,7 +24,8 @@ func TestListingWaitsForACPUSlot(t *testing.T) {
 		_, err := server.HandleList(ctx, request)
 		result <- err
 	}()
-	waittest.WaitUntil(t, 20*time.Second, "the listing waits", func() bool { return server.Scheduler.CountWaiters(sched.Narrow) == 1 })
+	waittest.WaitUntil(t, 20*time.Second, "the listing waits",
+		func() bool { return server.Scheduler.CountWaiters(sched.Narrow) == 1 })
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
 }

@@ -36,7 +36,8 @@ func TestListingByTimeIndexEqualsAFullScan(t *testing.T) {
 		// A few records are late or early.
 		start := int64(sequence) + int64(random.ExpFloat64()*random.NormFloat64()*20)
 		r.addRecord(&Record{Header: Header{
-			ID: model.ID{Sequence: sequence + 1}, Tenant: testTenant, TimeRange: model.TimeRange{Min: start, Max: start + random.Int64N(5)},
+			ID: model.ID{Sequence: sequence + 1}, Tenant: testTenant,
+			TimeRange: model.TimeRange{Min: start, Max: start + random.Int64N(5)},
 		}})
 		if held := r.tenantRecords[testTenant]; random.IntN(200) == 0 {
 			var dropped model.IDSet
@@ -47,9 +48,11 @@ func TestListingByTimeIndexEqualsAFullScan(t *testing.T) {
 		}
 		start = random.Int64N(int64(sequence) + 10)
 		timeRange := model.TimeRange{Min: start, Max: start + random.Int64N(300)}
-		expected := slices.DeleteFunc(slices.Clone(r.tenantRecords[testTenant]), func(record *Record) bool { return !record.TimeRange.Overlaps(timeRange) })
+		expected := slices.DeleteFunc(slices.Clone(r.tenantRecords[testTenant]),
+			func(record *Record) bool { return !record.TimeRange.Overlaps(timeRange) })
 		if actual := r.List(testTenant, timeRange).Records; !slices.Equal(expected, actual) {
-			t.Fatalf("after %d records, %v lists %d records; expected %d", sequence+1, timeRange, len(actual), len(expected))
+			t.Fatalf("after %d records, %v lists %d records; expected %d", sequence+1, timeRange, len(actual),
+				len(expected))
 		}
 	}
 }

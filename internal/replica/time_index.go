@@ -11,8 +11,9 @@ import (
 // recordsPerTimeGroup trades the size of a timeIndex against the records that a listing reads in vain.
 const recordsPerTimeGroup = 64
 
-// timeIndex bounds the timestamps of each group of one tenant's records that were stored consecutively. Reading a record's header
-// is a cache miss, so without the index, a search for one new line would take time in proportion to the tenant's backlog.
+// timeIndex bounds the timestamps of each group of one tenant's records that were stored consecutively. Reading a
+// record's header is a cache miss, so without the index, a search for one new line would take time in proportion to the
+// tenant's backlog.
 //
 // A dropped record changes nothing: the bounds of its group remain valid.
 type timeIndex []timeGroup

@@ -44,7 +44,8 @@ type QueryLimits struct {
 	// MaxLength bounds the time range of one query, and MaxBytes the uncompressed bytes that it scans.
 	MaxLength time.Duration
 	MaxBytes  int64
-	// MaxConcurrentCount applies to the whole cluster, and has a positive default. forward.DivideLimit raises that for a large shard.
+	// MaxConcurrentCount applies to the whole cluster, and has a positive default. forward.DivideLimit raises that for
+	// a large shard.
 	MaxConcurrentCount int
 }
 

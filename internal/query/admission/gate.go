@@ -64,16 +64,17 @@ const (
 	// A class defers up to maxDeferredCount waiters, unless one of those has waited for maxDeferredAge, or it has
 	// refused one within overloadTime. A deferred waiter is never refused, so only the query timeout bounds its wait.
 	//
-	// That age does not limit the first maxSlowDeferredCount waiters while queries finish at shorter intervals. They may be
-	// the slow panels of a dashboard.
+	// That age does not limit the first maxSlowDeferredCount waiters while queries finish at shorter intervals. They
+	// may be the slow panels of a dashboard.
 	maxDeferredCount     = 64
 	maxSlowDeferredCount = 32
 	maxDeferredAge       = 3 * time.Second
 	overloadTime         = 20 * time.Second
 )
 
-// getPermitCount returns the permits of c that any query may take, for a max_concurrent_queries of limit. A narrow query mostly
-// waits for the slowest of its tenant's nodes, so a few of them keep no worker busy, and a refusal would cost about as much.
+// getPermitCount returns the permits of c that any query may take, for a max_concurrent_queries of limit. A narrow
+// query mostly waits for the slowest of its tenant's nodes, so a few of them keep no worker busy, and a refusal would
+// cost about as much.
 func (c Class) getPermitCount(limit int) int {
 	if c == ClassNarrow {
 		return max(limit/2, minPermitCount)
@@ -81,8 +82,8 @@ func (c Class) getPermitCount(limit int) int {
 	return max(limit/8, minPermitCount)
 }
 
-// getMaxRunningCount returns the part of limit for c: half for ClassNarrow, and a quarter for each other class. Those get up to
-// half of a small limit, since a quarter would leave the cluster idle.
+// getMaxRunningCount returns the part of limit for c: half for ClassNarrow, and a quarter for each other class. Those
+// get up to half of a small limit, since a quarter would leave the cluster idle.
 func (c Class) getMaxRunningCount(limit int) int {
 	if c == ClassNarrow {
 		return (limit + 1) / 2
@@ -293,7 +294,8 @@ func (s *tenantState) takeNextWaiter(class Class) *Ticket {
 		return nil
 	}
 	mayStart := func(ticket *Ticket) bool {
-		return state.runningCount < class.getPermitCount(limit) || state.runningCountsByKind[ticket.kind] < maxReservedPerKind
+		return state.runningCount < class.getPermitCount(limit) ||
+			state.runningCountsByKind[ticket.kind] < maxReservedPerKind
 	}
 	var next *Ticket
 	for _, ticket := range slices.Backward(state.recentWaiters) {

@@ -100,7 +100,8 @@ func (r *Registry) logIfSlow(finished *query, code int) {
 	if duration := time.Since(finished.startTime); duration >= r.SlowThreshold {
 		described := r.describeQuery(finished)
 		r.Logger.Warn("slow query", "id", described.ID, "tenant", described.Tenant, "actor", described.Actor, "status", code,
-			"duration", duration.Round(time.Millisecond), "scanned_bytes", described.ScannedBytes, "phases", finished.phases.format(finished.startTime),
+			"duration", duration.Round(time.Millisecond), "scanned_bytes", described.ScannedBytes,
+			"phases", finished.phases.format(finished.startTime),
 			"request", described.Request)
 	}
 }

@@ -38,7 +38,8 @@ func TestRunningQueryIsListedCanceledAndLogged(t *testing.T) {
 				if err := AddScannedBytes(ctx, 77); err != nil {
 					return err
 				}
-				AddPhase(ctx, Phase{Name: "tasks", Start: time.Now(), Duration: 30 * time.Millisecond, TaskCount: 2, LastNode: "slow"})
+				AddPhase(ctx, Phase{Name: "tasks", Start: time.Now(), Duration: 30 * time.Millisecond, TaskCount: 2,
+					LastNode: "slow"})
 				<-ctx.Done()
 				return ctx.Err()
 			})

@@ -19,7 +19,8 @@ func getRunningQuery(ctx context.Context) *query {
 	return nil
 }
 
-// WithoutQuery returns a context for work whose caller adds it to the query of ctx, as it does with that of another node.
+// WithoutQuery returns a context for work whose caller adds it to the query of ctx, as it does with that of another
+// node.
 func WithoutQuery(ctx context.Context) context.Context {
 	return context.WithValue(ctx, queryKey{}, nil)
 }

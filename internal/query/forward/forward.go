@@ -73,8 +73,9 @@ type Config struct {
 	Gate       *admission.Gate
 	Registerer prometheus.Registerer
 
-	// ListOwners returns the first count owners and successors of tenant, or nothing if this node must run the query. If
-	// it is nil, the remaining fields are unused. CountOwners, which may be nil, returns how many of those are owners.
+	// ListOwners returns the first count owners and successors of tenant, or nothing if this node must run the query.
+	// If it is nil, the remaining fields are unused. CountOwners, which may be nil, returns how many of those are
+	// owners.
 	ListOwners  func(tenant string, count int) []model.Peer
 	CountOwners func(tenant string) int
 	Self        model.Peer

@@ -9,9 +9,10 @@ import (
 	"ringlog/internal/tenant"
 )
 
-// Each query of a tenant sends a task to every partition, and waits for the slowest. So the work of an owner and the duration
-// of a query both grow with the shard, while the cluster could answer more of them. A large shard therefore has several owners,
-// each with its own gate. The first commits the tenant's slices, and runs all queries but log queries, which the others divide.
+// Each query of a tenant sends a task to every partition, and waits for the slowest. So the work of an owner and the
+// duration of a query both grow with the shard, while the cluster could answer more of them. A large shard therefore
+// has several owners, each with its own gate. The first commits the tenant's slices, and runs all queries but log
+// queries, which the others divide.
 
 const (
 	partitionsPerOwner = 24
@@ -23,8 +24,8 @@ const (
 // Division says how a tenant's max_concurrent_queries is divided among gates.
 type Division struct{ OwnerCount, OwnerLimit int }
 
-// DivideLimit returns the division for a shard of partitionCount partitions. The default limit applies to each owner, and
-// any other to all of them together.
+// DivideLimit returns the division for a shard of partitionCount partitions. The default limit applies to each owner,
+// and any other to all of them together.
 func DivideLimit(limit, partitionCount int) Division {
 	ownerCount := min(1+partitionCount/partitionsPerOwner, maxOwnerCount)
 	defaultLimit := tenant.DefaultLimits.Query.MaxConcurrentCount
@@ -35,7 +36,8 @@ func DivideLimit(limit, partitionCount int) Division {
 	return Division{ownerCount, limit / ownerCount}
 }
 
-// listTargets returns the owner of query and its successors. Equal queries get one owner, where they can share an execution.
+// listTargets returns the owner of query and its successors. Equal queries get one owner, where they can share an
+// execution.
 func (s *Service) listTargets(query Query) []model.Peer {
 	if s.config.ListOwners == nil {
 		return nil

@@ -20,7 +20,8 @@ import (
 
 // excludeResentLevels adds to l.excluded those of found whose earliest copy the filter rejects, and reports whether there are any.
 // isTracked means that l.tracker covers found.
-func (l *logQuery) excludeResentLevels(ctx context.Context, found []*candidate, isTracked bool) (hasExcluded bool, _ error) {
+func (l *logQuery) excludeResentLevels(ctx context.Context, found []*candidate, isTracked bool,
+) (hasExcluded bool, _ error) {
 	if l.unfiltered == nil {
 		return false, nil
 	}

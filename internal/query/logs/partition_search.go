@@ -12,15 +12,15 @@ import (
 	"ringlog/internal/transport"
 )
 
-// With partition tasks, a search first finds the first entries of all records, with each partition as one source. Those bound the
-// objects that it lists, and their number predicts how many objects it needs.
+// With partition tasks, a search first finds the first entries of all records, with each partition as one source. Those
+// bound the objects that it lists, and their number predicts how many objects it needs.
 
 const (
 	partitionProcedure wire.Procedure[scanParameters, collection] = transport.ProcedureSearchPartition
 	// minPartitionBatchWeight keeps the scan of a backlog on few of its node's cores.
 	minPartitionBatchWeight = 4 * minBatchWeight
-	// Pushes use as few partitions as their load needs, so the quotas allow for a result in usedPartitionFraction of them. A
-	// tenant with the smallest shard thus never needs a second round.
+	// Pushes use as few partitions as their load needs, so the quotas allow for a result in usedPartitionFraction of
+	// them. A tenant with the smallest shard thus never needs a second round.
 	usedPartitionFraction = 0.4
 	// A search whose records have under a sparseDivisor-th of its limit would outlast the first window of objects.
 	sparseDivisor = 32
@@ -29,8 +29,10 @@ const (
 // RegisterPartitionTasks makes server run the partition tasks of log queries.
 func (s *Service) RegisterPartitionTasks(server *transport.Server) {
 	plan.HandlePartitionTasks(s.coordinator, server, partitionProcedure, memory.LogResult,
-		func(ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, parameters scanParameters) (collection, error) {
-			records := (&logQuery{service: s, query: query, tracker: tracker, isPartitionTask: true}).newSearch(parameters)
+		func(ctx context.Context, query *plan.Query, tracker *snapshot.Tracker, parameters scanParameters,
+		) (collection, error) {
+			task := &logQuery{service: s, query: query, tracker: tracker, isPartitionTask: true}
+			records := task.newSearch(parameters)
 			records.collector.maxBytes = query.GetMaxResultBytes() / tiePageDivisor
 			_, err := records.collectFirst(ctx)
 			return records.collector.collection, err
@@ -49,8 +51,8 @@ type recordResult struct {
 
 // searchRecords applies the parameters of s to the records alone. It returns nil if s must list the records.
 func (s *search) searchRecords(ctx context.Context) (*recordResult, error) {
-	timeRange := s.parameters.Cell.TimeRange
-	if tracker := s.logQuery.tracker; !s.usesPartitionTasks || tracker != nil && tracker.GetSnapshot().TimeRange.ContainsRange(timeRange) {
+	timeRange, tracker := s.parameters.Cell.TimeRange, s.logQuery.tracker
+	if !s.usesPartitionTasks || tracker != nil && tracker.GetSnapshot().TimeRange.ContainsRange(timeRange) {
 		return nil, nil
 	}
 	// The search releases the memory of the tracker's lists.
@@ -107,7 +109,8 @@ func (s *search) collectFromPartitions(ctx context.Context, scan *plan.Partition
 }
 
 // trackObjects returns a tracker of the objects of the first window of bounds.
-func (r *recordResult) trackObjects(ctx context.Context, l *logQuery, bounds wire.Cell) (_ *snapshot.Tracker, err error) {
+func (r *recordResult) trackObjects(ctx context.Context, l *logQuery, bounds wire.Cell,
+) (_ *snapshot.Tracker, err error) {
 	if r.tracker == nil || !r.tracker.GetSnapshot().TimeRange.Contains(l.direction.getFirstTimestamp(bounds.TimeRange)) {
 		bounds.TimeRange = r.narrow(bounds.TimeRange)
 		r.tracker, err = r.scan.TrackObjects(ctx, bounds, l.takeWindowLimit())

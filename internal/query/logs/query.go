@@ -40,8 +40,8 @@ type logQuery struct {
 	scope wire.Cell
 	// tracker covers the part of the time range that is being searched.
 	tracker *snapshot.Tracker
-	// usesPartitionTasks means that searches leave the records to those, and that tracker serves only the lookups of some timestamps.
-	// isPartitionTask is set within such a task.
+	// usesPartitionTasks means that searches leave the records to those, and that tracker serves only the lookups of
+	// some timestamps. isPartitionTask is set within such a task.
 	usesPartitionTasks, isPartitionTask bool
 	windowCount                         int
 	// retainedBytes is the memory of the entries that earlier searches found.
@@ -180,8 +180,8 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 	return found, isTruncated, nil
 }
 
-// selectWindow shortens the cell of s to a window of objects, and gives s its sources. If records is not nil, those are only
-// objects, and s starts with the window's part of records.
+// selectWindow shortens the cell of s to a window of objects, and gives s its sources. If records is not nil, those are
+// only objects, and s starts with the window's part of records.
 func (s *search) selectWindow(ctx context.Context, records *recordResult) (err error) {
 	window := &s.parameters.Cell.TimeRange
 	if records == nil {

@@ -37,6 +37,7 @@ const (
 // when the limit is reached before the start of every pending source.
 type search struct {
 	*logQuery
+	// tracker has the sources. It hides that of logQuery, from which it differs after partition tasks.
 	tracker    *snapshot.Tracker
 	parameters scanParameters
 	collector  collector
@@ -105,7 +106,8 @@ func (s *search) useSnapshot(listed *snapshot.Snapshot) {
 			s.sources = append(s.sources, sourceProgress{source, progress.start, progress.after, progress.quota, progress.isFinished})
 		} else if timeRange := source.GetTimeRange().Intersect(s.parameters.Cell.TimeRange); !timeRange.IsEmpty() && s.parameters.Cell.OverlapsKeys(firstKey, lastKey) {
 			s.sources = append(s.sources, sourceProgress{
-				Source: source, start: s.collector.direction.getBestPosition(timeRange, firstKey, lastKey), after: s.parameters.After,
+				Source: source, start: s.collector.direction.getBestPosition(timeRange, firstKey, lastKey),
+				after: s.parameters.After,
 			})
 		}
 	}
@@ -192,8 +194,8 @@ func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error
 	return plan.Scatter(ctx, s.query, job)
 }
 
-// prepareTask returns the parameters of a task for the indexed sources, which may have about expectedCount needed entries. It
-// returns nil if they have none.
+// prepareTask returns the parameters of a task for the indexed sources, which may have about expectedCount needed
+// entries. It returns nil if they have none.
 func (s *search) prepareTask(selected []*sourceProgress, indexes []int, expectedCount float64) *scanParameters {
 	start := selected[indexes[0]].start
 	if !s.collector.admits(start) {
@@ -213,7 +215,8 @@ func (s *search) prepareTask(selected []*sourceProgress, indexes []int, expected
 }
 
 // collectTask adds the result of a task for the indexed sources, and advances them.
-func (s *search) collectTask(selected []*sourceProgress, indexes []int, parameters *scanParameters, result *collection) error {
+func (s *search) collectTask(selected []*sourceProgress, indexes []int, parameters *scanParameters,
+	result *collection) error {
 	// No entry after the first limit of one task is needed.
 	isFinished := len(result.Candidates) < result.Limit || result.Limit >= s.collector.Limit
 	var after *candidate
@@ -223,7 +226,8 @@ func (s *search) collectTask(selected []*sourceProgress, indexes []int, paramete
 	for _, index := range indexes {
 		selected[index].isFinished = isFinished
 		if !isFinished {
-			selected[index].advance(s.collector.direction, result.Candidates[result.Limit-1].getPosition(), after, parameters.Limit)
+			selected[index].advance(s.collector.direction, result.Candidates[result.Limit-1].getPosition(), after,
+				parameters.Limit)
 		}
 	}
 	if !isFinished {

@@ -30,7 +30,8 @@ func TestQueriesOverABacklogRunConcurrently(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			coordinator := NewCoordinator(Config{Memory: manager, Lister: backlogLister{recordCount}, Rings: ring.NewStaticProvider(nil)})
+			coordinator := NewCoordinator(Config{Memory: manager, Lister: backlogLister{recordCount},
+				Rings: ring.NewStaticProvider(nil)})
 			for index := 0; index < 2 && err == nil; index++ {
 				query := &Query{coordinator: coordinator, tenant: "acme"}
 				defer query.releaseListing()

@@ -153,7 +153,8 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 			outcomes = append(outcomes, finished...)
 			return err
 		})
-		if err == nil && s.job.IsAllOrNothing && slices.ContainsFunc(outcomes, (*outcome[Parameters, Result]).lacksRecords) {
+		if err == nil && s.job.IsAllOrNothing &&
+			slices.ContainsFunc(outcomes, (*outcome[Parameters, Result]).lacksRecords) {
 			// A replica that lags lacks the newest records, and so answers quickly. Its win would repeat the whole job.
 			wait.SleepInterruptibly(ctx, maxHedgeDelay, firstFailure)
 			return outcomes, context.Cause(ctx)

@@ -51,7 +51,8 @@ type Config struct {
 	Rings   ring.Provider
 	Lister  Lister
 	Catalog *catalog.Catalog
-	// PartitionLister serves partition tasks. UsesPartitionTasks, which may be nil, reports whether all nodes serve them.
+	// PartitionLister serves partition tasks. UsesPartitionTasks, which may be nil, reports whether all nodes serve
+	// them.
 	PartitionLister    PartitionLister
 	UsesPartitionTasks func() bool
 	// MinRollupObjects is the number of objects that roll-ups must replace to be worth a further part of a scope. No result depends
@@ -123,12 +124,15 @@ func NewCoordinator(config Config) *Coordinator {
 			Name: "ringlog_querier_query_duration_seconds", Help: "Duration of queries.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
 		}, []string{"kind"}),
 		phaseDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "ringlog_querier_phase_duration_seconds", Help: "Duration of the phases of queries and of partition tasks.",
+			Name:    "ringlog_querier_phase_duration_seconds",
+			Help:    "Duration of the phases of queries and of partition tasks.",
 			Buckets: prometheus.ExponentialBuckets(0.004, 4, 6),
 		}, []string{"phase"}),
-		partitionTasks:    factory.NewCounterVec(describe("partition_tasks_total", "Attempts of partition tasks, by result."), []string{"result"}),
-		redundantAttempts: factory.NewCounterVec(describe("redundant_attempts_total", "Hedged and retried task attempts, by cause."), []string{"cause"}),
-		restarts:          factory.NewCounter(describe("restarts_total", "Queries that restarted after waiting for result memory.")),
+		partitionTasks: factory.NewCounterVec(describe("partition_tasks_total",
+			"Attempts of partition tasks, by result."), []string{"result"}),
+		redundantAttempts: factory.NewCounterVec(describe("redundant_attempts_total",
+			"Hedged and retried task attempts, by cause."), []string{"cause"}),
+		restarts: factory.NewCounter(describe("restarts_total", "Queries that restarted after waiting for result memory.")),
 	}
 }
 
@@ -153,7 +157,8 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 	err := errOutdatedDeletions
 	for errors.Is(err, errOutdatedDeletions) {
 		query = &Query{
-			coordinator: c, kind: request.Kind, tenant: request.Tenant, priority: control.GetPriority(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
+			coordinator: c, kind: request.Kind, tenant: request.Tenant, priority: control.GetPriority(ctx),
+			compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
 			deletions: c.GetDeletions(request.Tenant),
 		}
 		if len(request.Exclusions) > 0 {

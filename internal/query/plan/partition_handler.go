@@ -34,14 +34,17 @@ type partitionReply[Result any] struct {
 	RecordWeight int64                   `cbor:"4,keyasint,omitempty"`
 }
 
-func newPartitionRequest[Parameters any](scan *PartitionScan, index int, timeRange model.TimeRange, parameters Parameters,
+func newPartitionRequest[Parameters any](scan *PartitionScan, index int, timeRange model.TimeRange,
+	parameters Parameters,
 ) partitionRequest[Parameters] {
 	query := scan.query
 	request := partitionRequest[Parameters]{
 		Listing: quorum.PartitionRequest{
-			Partition: scan.partitions[index].ID, RingVersion: scan.ring.Version, Tenant: query.tenant, TimeRange: timeRange,
+			Partition: scan.partitions[index].ID, RingVersion: scan.ring.Version, Tenant: query.tenant,
+			TimeRange: timeRange,
 		},
-		QueryBytes: query.compiledBytes, Parameters: parameters, Priority: query.priority, QueryAge: time.Since(query.startTime),
+		QueryBytes: query.compiledBytes, Parameters: parameters, Priority: query.priority,
+		QueryAge: time.Since(query.startTime),
 	}
 	for _, deletion := range query.deletions {
 		if deletion.TimeRange.Overlaps(timeRange) {
@@ -58,7 +61,8 @@ type partitionListing struct {
 	recordWeight int64
 }
 
-func (p *partitionListing) listRecords(ctx context.Context, config *Config, maxRecords int) (records []quorum.ListedRecord, err error) {
+func (p *partitionListing) listRecords(ctx context.Context, config *Config,
+	maxRecords int) (records []quorum.ListedRecord, err error) {
 	records, p.summary, err = config.PartitionLister.ListPartition(ctx, p.request, config.Self.ID, maxRecords)
 	p.recordWeight = 0
 	for index := range records {
@@ -70,7 +74,8 @@ func (p *partitionListing) listRecords(ctx context.Context, config *Config, maxR
 // PartitionHandler computes the result of a partition task, as the coordinator of its records. The result must cover
 // those of the tracker's last snapshot. A record that is committed during the task costs only a replan.
 //
-// The task's caller holds result memory, so the task cannot wait for that. It fails with the error of query.ReserveResult.
+// The task's caller holds result memory, so the task cannot wait for that. It fails with the error of
+// query.ReserveResult.
 type PartitionHandler[Parameters, Result any] func(ctx context.Context, query *Query, tracker *snapshot.Tracker,
 	parameters Parameters) (Result, error)
 
@@ -86,9 +91,11 @@ func HandlePartitionTasks[Parameters, Result any](c *Coordinator, server *transp
 		}
 		tenant := request.Listing.Tenant
 		query := &Query{
-			coordinator: c, kind: partitionTaskKind, tenant: tenant, deletions: request.Deletions, compiledBytes: request.QueryBytes,
-			priority: request.Priority, startTime: time.Now().Add(-request.QueryAge),
-			result: c.config.Memory.NewReservation(resultClass, tenant), partition: &partitionListing{request: request.Listing},
+			coordinator: c, kind: partitionTaskKind, tenant: tenant, deletions: request.Deletions,
+			compiledBytes: request.QueryBytes, priority: request.Priority,
+			startTime: time.Now().Add(-request.QueryAge),
+			result:    c.config.Memory.NewReservation(resultClass, tenant),
+			partition: &partitionListing{request: request.Listing},
 		}
 		defer func() {
 			query.releaseListing()
@@ -108,7 +115,10 @@ func HandlePartitionTasks[Parameters, Result any](c *Coordinator, server *transp
 		statistics := query.getStatistics()
 		// The tasks within a partition are nearly all local calls.
 		statistics.TaskCount, statistics.MessageBytes = 0, 0
-		return wire.Encode(partitionReply[Result]{result, query.partition.summary, statistics, query.partition.recordWeight})
+		return wire.Encode(partitionReply[Result]{
+			Result: result, Summary: query.partition.summary, Statistics: statistics,
+			RecordWeight: query.partition.recordWeight,
+		})
 	}
 	server.Handle(procedure.GetMethod(), c.partitionHandlers[uint16(procedure)])
 }

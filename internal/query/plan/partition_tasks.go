@@ -82,8 +82,10 @@ func (q *Query) ScanPartitions(ctx context.Context, timeRange model.TimeRange, w
 		partitions := current.GetReadSet(q.tenant)
 		scan := &PartitionScan{
 			query: q, ring: current, timeRange: timeRange, partitions: partitions,
-			listingStart: q.coordinator.snapshots.MarkListingStart(), durations: durationEstimate{sampleCount: len(partitions) / 2},
-			summaries: make([]quorum.PartitionSummary, len(partitions)), recordWeights: make([]int64, len(partitions)),
+			listingStart:  q.coordinator.snapshots.MarkListingStart(),
+			durations:     durationEstimate{sampleCount: len(partitions) / 2},
+			summaries:     make([]quorum.PartitionSummary, len(partitions)),
+			recordWeights: make([]int64, len(partitions)),
 		}
 		err := work(scan)
 		if status.GetCode(err) != status.Conflict || ctx.Err() != nil {
@@ -138,7 +140,8 @@ func ScatterToPartitions[Parameters, Result any](ctx context.Context, scan *Part
 	group.SetLimit(maxRunningBatches)
 	for position, index := range job.Indexes {
 		group.Go(func() error {
-			response, node, err := scan.callPartition(groupContext, router, index, uint16(job.Procedure), requests[position])
+			response, node, err := scan.callPartition(groupContext, router, index, uint16(job.Procedure),
+				requests[position])
 			if err != nil {
 				return err
 			}
@@ -150,7 +153,8 @@ func ScatterToPartitions[Parameters, Result any](ctx context.Context, scan *Part
 			if err := wire.Decode(response, &reply); err != nil {
 				return err
 			}
-			scan.summaries[index], scan.recordWeights[index] = reply.Summary, max(scan.recordWeights[index], reply.RecordWeight)
+			scan.summaries[index] = reply.Summary
+			scan.recordWeights[index] = max(scan.recordWeights[index], reply.RecordWeight)
 			query.addStatistics(reply.Statistics)
 			if err := control.AddScannedBytes(groupContext, reply.Statistics.ProcessedBytes); err != nil {
 				return err
@@ -197,11 +201,13 @@ func (s *PartitionScan) callPartition(ctx context.Context, router *router, index
 		Targets: targets, Acceptable: peer.Degraded, SkipsUnreachable: true,
 		IsLate: func(elapsed time.Duration) bool { return s.durations.isLate(elapsed-hedgeDelay, 1) },
 		IsStraggler: func(elapsed time.Duration) bool {
-			return len(s.partitions) >= minStragglerPartitions && s.stragglers.isLate(elapsed-config.MinHedgeDelay/stragglerDelayDivisor)
+			return len(s.partitions) >= minStragglerPartitions &&
+				s.stragglers.isLate(elapsed-config.MinHedgeDelay/stragglerDelayDivisor)
 		},
 		IsRetryable: func(err error) bool { return !isFinalPartitionError(err) && time.Since(start) < maxFailoverAge },
 	}, func(ctx context.Context, rank int) (nodeReply, error) {
-		response, err := config.Client.CallIfHealthy(ctx, targets[rank], wire.Procedure[any, any](procedureID).GetMethod(), encoded)
+		response, err := config.Client.CallIfHealthy(ctx, targets[rank],
+			wire.Procedure[any, any](procedureID).GetMethod(), encoded)
 		s.query.addStatistics(wire.Statistics{TaskCount: 1, MessageBytes: int64(len(encoded) + len(response))})
 		result := classifyPartitionResult(ctx, err, config.Client.IsHealthy(targets[rank]))
 		coordinator.partitionTasks.WithLabelValues(result).Inc()
@@ -212,7 +218,8 @@ func (s *PartitionScan) callPartition(ctx context.Context, router *router, index
 	}
 	coordinator.partitionTasks.WithLabelValues("moved_to_coordinator").Inc()
 	coordinator.failureLog.Do(func() {
-		config.Logger.Warn("a partition task has failed on its replicas", "partition", s.partitions[index].ID, "error", err)
+		config.Logger.Warn("a partition task has failed on its replicas", "partition", s.partitions[index].ID,
+			"error", err)
 	})
 	response, err := coordinator.partitionHandlers[procedureID](control.WithoutQuery(ctx), encoded)
 	return response, config.Self.ID, err
@@ -241,7 +248,8 @@ func classifyPartitionResult(attemptContext context.Context, err error, isReacha
 
 // TrackObjects is TrackLeadingSources without the records, for which the results of the tasks stand. scope must lie in
 // the time range of the scan.
-func (s *PartitionScan) TrackObjects(ctx context.Context, scope wire.Cell, limit catalog.ListLimit) (*snapshot.Tracker, error) {
+func (s *PartitionScan) TrackObjects(ctx context.Context, scope wire.Cell, limit catalog.ListLimit,
+) (*snapshot.Tracker, error) {
 	request, isFirstListing := s.query.newLeadingRequest(scope, limit), true
 	request.FirstListingStart = s.listingStart
 	request.List = func(ctx context.Context) (quorum.Listing, error) {
@@ -250,7 +258,8 @@ func (s *PartitionScan) TrackObjects(ctx context.Context, scope wire.Cell, limit
 			return *s.listing, nil
 		}
 		// A level-0 object may have moved to a pack, which only a later listing has.
-		newer, err := s.query.coordinator.config.Lister.List(ctx, s.query.tenant, scope.TimeRange, quorum.NoRecords, nil)
+		newer, err := s.query.coordinator.config.Lister.List(ctx, s.query.tenant, scope.TimeRange,
+			quorum.NoRecords, nil)
 		if err != nil {
 			return newer, err
 		}

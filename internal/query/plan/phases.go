@@ -30,7 +30,10 @@ type phaseTimer struct {
 }
 
 func (q *Query) startPhase(name string) *phaseTimer {
-	return &phaseTimer{query: q, initialBucketRequests: q.getStatistics().BucketRequests, phase: control.Phase{Name: name, Start: time.Now()}}
+	return &phaseTimer{
+		query: q, initialBucketRequests: q.getStatistics().BucketRequests,
+		phase: control.Phase{Name: name, Start: time.Now()},
+	}
 }
 
 // addTask counts a task that has just ended.

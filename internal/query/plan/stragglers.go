@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// The last stragglerDivisor-th of the tasks of a round may be hedged, once they have taken stragglerFactor times as long as the
-	// others, and a stragglerDelayDivisor-th of Config.MinHedgeDelay more.
+	// The last stragglerDivisor-th of the tasks of a round may be hedged, once they have taken stragglerFactor times as
+	// long as the others, and a stragglerDelayDivisor-th of Config.MinHedgeDelay more.
 	stragglerDivisor      = 6
 	stragglerFactor       = 2
 	stragglerDelayDivisor = 4
@@ -15,9 +15,9 @@ const (
 	minStragglerPartitions = 12
 )
 
-// stragglerDetector selects the late ones among concurrent tasks of about equal cost. A query waits for its slowest task, so on a
-// large cluster, some node delays every query. The limit on the number of stragglers replaces the budget of package peer, which a
-// slow node uses up within a second. In an overload, all tasks are slow, and few are hedged.
+// stragglerDetector selects the late ones among concurrent tasks of about equal cost. A query waits for its slowest
+// task, so on a large cluster, some node delays every query. The limit on the number of stragglers replaces the budget
+// of package peer, which a slow node uses up within a second. In an overload, all tasks are slow, and few are hedged.
 //
 // The zero value is ready for concurrent use.
 type stragglerDetector struct {
@@ -25,7 +25,8 @@ type stragglerDetector struct {
 	roundStart time.Time
 	// missingCount tasks of the round must still end before the others may be stragglers.
 	missingCount int
-	// usualDuration is the longest time that a round has taken until then. It also serves a later round of a single task.
+	// usualDuration is the longest time that a round has taken until then. It also serves a later round of a single
+	// task.
 	usualDuration time.Duration
 }
 

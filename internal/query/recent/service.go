@@ -42,7 +42,8 @@ type Config struct {
 	Rings     ring.Provider
 	Bucket    bucket.Bucket
 	DiskCache *diskcache.Cache
-	// ListFurtherHolders returns the nodes that keep copies of a tenant's manifest besides its workers, and are asked first.
+	// ListFurtherHolders returns the nodes that keep copies of a tenant's manifest besides its workers, and are asked
+	// first.
 	ListFurtherHolders func(tenant string) []model.Peer
 	// BufferBytes bounds the memory of the objects that are being prefetched.
 	BufferBytes int64

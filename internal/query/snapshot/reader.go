@@ -66,8 +66,9 @@ type Request struct {
 	ListObjects func(ctx context.Context, manifest *catalog.Manifest, addObject func(*catalog.Object) bool) (isListed bool, err error)
 	// Budget may be nil. It disregards Limit.
 	Budget *ObjectBudget
-	// HasOnlyRecords means that List returns only records, and that the caller finds the objects of its last listing elsewhere. A
-	// replan then keeps all records: one that is new to it may have been an object in the previous listing.
+	// HasOnlyRecords means that List returns only records, and that the caller finds the objects of its last listing
+	// elsewhere. A replan then keeps all records: one that is new to it may have been an object in the previous
+	// listing.
 	HasOnlyRecords bool
 	// hasMissedObject is set once an object of a manifest was missing. A copy of that manifest may list it too.
 	hasMissedObject bool

@@ -81,7 +81,8 @@ func (s *Snapshot) isPublished(partition model.PartitionID, id model.ID) bool {
 	return s.manifest != nil && s.manifest.GetSourceIDs(partition).Contains(id)
 }
 
-// dropPublishedRecords requires a manifest. The records of a partition are adjacent, and finding its IDs takes linear time.
+// dropPublishedRecords requires a manifest. The records of a partition are adjacent, and finding its IDs takes linear
+// time.
 func (s *Snapshot) dropPublishedRecords() {
 	var previous *quorum.ListedRecord
 	var publishedIDs model.IDSet

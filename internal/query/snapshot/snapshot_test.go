@@ -94,7 +94,8 @@ func TestListingFromBeforeAPackingIsRepeated(t *testing.T) {
 	object, pack := model.ID{Sequence: 1}, model.ID{Sequence: packIDs.From}
 	packIDs.From++
 	reader := NewReader(Config{
-		Catalog: ledgerCatalog{catalog.New(catalog.Config{Bucket: buckettest.NewMemory()}), model.NewIDSet(object).Union(model.IDSet{packIDs})},
+		Catalog: ledgerCatalog{catalog.New(catalog.Config{Bucket: buckettest.NewMemory()}),
+			model.NewIDSet(object).Union(model.IDSet{packIDs})},
 	})
 	listingStart, listedIDs := reader.MarkListingStart(), []model.ID{object, pack}
 	if err := reader.readLedgers(t.Context(), &Snapshot{level0Partitions: map[string]model.PartitionID{"object": 0}}); err != nil {

@@ -50,7 +50,8 @@ func (r *Reader) TrackSources(ctx context.Context, request Request) (*Tracker, e
 	}
 	if err == nil {
 		tracker.request.TimeRange = tracker.latest.TimeRange
-		tracker.request.Limit, tracker.request.ListObjects, tracker.request.FirstListingStart = catalog.ListLimit{}, nil, 0
+		tracker.request.Limit, tracker.request.ListObjects = catalog.ListLimit{}, nil
+		tracker.request.FirstListingStart = 0
 	}
 	return tracker, err
 }
