@@ -19,11 +19,16 @@ The state after [the production run of 94c957e7](measurements/full-size-with-sli
 4. At full size, 310 MB/s of reads remain that no search makes. Count the publications that miss the disk cache, and the objects that workers prefetch.
 5. The memory of a collection, 8 bytes an object, is not reserved. The arrivals of a tenant that never had a manifest are not collected.
 
-## Read path ([gate](decisions/query-gate.md), [partition tasks](decisions/partition-tasks.md), [sketches](decisions/encoder-sketches.md))
+## Log searches ([partition tasks](decisions/partition-tasks.md), [owners](decisions/query-owners.md), [gate](decisions/query-gate.md), [sketches](decisions/encoder-sketches.md))
 
-1. Searches for new lines get only 8 permits, and each lists every partition twice. Share one listing among the queries that wait together.
-2. Partition tasks fail under a backlog, and fall back to the listing. Their metric lacks the cause. They cover only filtered backward searches.
-3. Scans of records cost 700 ns a line, so the backlog must be encoded data before searches can be independent of it.
+In the production burst of 4ea045b6, no probe failed, but text searches took 1 to 6 s at the median, and searches had 57 slots.
+
+1. Most of that was the manifest: a quarter of the slow searches waited 2 s for copies of its pages. The two fixes for that have not run at full size. Find which commits rewrite so many leaves.
+2. Partition tasks take 0.5 s, and then objects 0.3 to 1.3 s, so a p99 of 1 s needs one round trip for both: a root that is fixed first.
+3. Searches read the bucket 3,300 times a second. Tasks on objects were hedged 37 times a second, two thirds because their node had just become avoided, and each hedge reads cold copies.
+4. A partition with two slow replicas delays every query of its tenants.
+5. On saturated nodes, a count outlasts its records, lists again, and holds its permit until it times out.
+6. Each tail lists and reads by itself, 2 MiB a batch and 4 batches at a time, so by arithmetic none can follow the burst. Rules with one selector share no work.
 
 ## Counts ([counts of a burst](decisions/counts-of-a-burst.md))
 

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
@@ -209,16 +211,39 @@ func (c *Catalog) getRootCopy(ctx context.Context, tenant string, requirement Re
 	})
 }
 
+// pageCopyTimeout is how long a query waits for the copy of a page before it tries the bucket. In a burst, the holders'
+// disks can stall for seconds.
+const pageCopyTimeout = 150 * time.Millisecond
+
 // getListedPage is Store.getPage, which tries a copy first if m is for a recent query.
-func (m *Manifest) getListedPage(ctx context.Context, id ObjectID) (loaded *page, _ error) {
+func (m *Manifest) getListedPage(ctx context.Context, id ObjectID) (*page, error) {
 	s, key := m.store, id.formatKey(m.tenant, pageSuffix)
-	decodeCopy := func(data []byte) (err error) {
-		loaded, err = decodePage(key, data)
-		return err
-	}
-	if _, isCached := s.pages.GetIfPresent(key); isCached || !m.usesPageCopies || s.peers.ReadCopy(ctx, m.tenant, key, decodeCopy) != nil {
+	if _, isCached := s.pages.GetIfPresent(key); isCached || !m.usesPageCopies {
 		return s.getPage(ctx, m.tenant, id)
 	}
-	s.cachePage(key, loaded)
+	copyContext, cancel := context.WithTimeout(ctx, pageCopyTimeout)
+	defer cancel()
+	loaded, copyError := m.readPageCopy(copyContext, key)
+	if copyError == nil {
+		return loaded, nil
+	}
+	loaded, err := s.getPage(ctx, m.tenant, id)
+	if err != nil && errors.Is(copyError, context.DeadlineExceeded) {
+		// While the bucket is down, a slow copy is better than none.
+		if loaded, copyError = m.readPageCopy(ctx, key); copyError == nil {
+			return loaded, nil
+		}
+	}
+	return loaded, err
+}
+
+func (m *Manifest) readPageCopy(ctx context.Context, key string) (loaded *page, _ error) {
+	if err := m.store.peers.ReadCopy(ctx, m.tenant, key, func(data []byte) (err error) {
+		loaded, err = decodePage(key, data)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	m.store.cachePage(key, loaded)
 	return loaded, nil
 }

@@ -28,7 +28,7 @@ ordinary listing to those, and only then reads the manifest. The result is a set
 | A task fails on all replicas | List everything; fail; run it on the owner | On the owner. That costs the listing of one partition, and keeps the errors and partial answers of a listing |
 | A newer ring | List everything; repeat the tasks | Repeat them |
 | Objects after the records | Phases from 1 MiB an entry; a prediction | The matches among the records predict the weight, so a rare text takes one phase and one window |
-| Small shards | A listing below 8 partitions; tasks for all | For all: they helped after a stall on 3 nodes, and every cluster test now runs them. They add one round trip, about 1 ms on one machine |
+| Small shards | A listing below 8 partitions; tasks for all | For all: every cluster test now runs them. One pair of stalls on 3 nodes had 274 instead of 1,622 refusals, but such runs scatter as much. They add one round trip |
 | A listing for one new line | Walk the backlog; an index | Time bounds for each 64 records |
 | Sharing a listing among queries | On the owner; on the replica; none | None. A shared one must start after all its queries, which adds up to a round trip just where a peer is slow. A probe costs the same with any backlog, and the gate bounds their number |
 

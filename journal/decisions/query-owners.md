@@ -27,3 +27,32 @@ A limit that an operator has set still holds for the cluster: the owners divide 
 
 The class `narrow` has the weight 15 beside 20 for other searches, and a task leaves it after 10 ms. A lead in the queue of one class, which narrow tasks had before, cannot
 do that: a short lead fails in an overload, and a long one lets a flood of them starve the tenant's other searches.
+
+## Results
+
+The whole production run of 4ea045b6 had all of these changes. None was measured by itself.
+
+| In the burst | Before, in the short run | With them |
+| --- | --- | --- |
+| Failed probes; their p50 in each minute | 133 of 5,940; 0.8 to 10 s | None of 11,098; 0.34 to 0.41 s |
+| Text searches in its first minute, p50; failed | 14 to 25 s; 35% | 1.0 to 1.2 s; none |
+| Text searches in its other minutes | Most failed | 1.1 to 6.2 s; 3% |
+| Counts in its other minutes | 9 to 15 s in the second minute; 40% | 9 to over 45 s; 27% |
+| Other tenants' searches, p99 in each minute | 1.2 to 2.3 s | 0.5 to 1.5 s |
+
+**Several owners made the manifest the bottleneck.** From about second 75 of the burst, the manifest took 0.8 to 1.9 s of a text search on average, and a quarter of the logged ones
+reached the timeout of 2 s for a copy. One owner had 105 reads of pages waiting, each on two holders. The holders' disk caches had probably stalled, but no dump shows that. Two changes followed, and have not
+run at full size: holders keep a large tenant's new copies in memory, and a page is read from the bucket after 150 ms. The counts still listed again in a third of their attempts, so hedges were not the only cause.
+
+## A stall and a rolling restart
+
+`--scenario stall --duration 130s` and `--scenario rolling-restart --duration 180s`, both with `--rate 8000`, two alternating runs each, on three virtual CPUs of a host with a load average of 60 to 95.
+No search failed, and no answer was wrong. Every miss came after second 120, when the first level-0 objects are published.
+
+| | c5c249a5 with slices | 4638d9d8 |
+| --- | --- | --- |
+| Stall: 429s of searches; slowest probe | 46, 229; 0.5, 2.2 s | 29, 266; 2.0, 2.7 s |
+| Rolling restart: 429s of searches; slowest probe | 891, 132; 2.0, 0.8 s | 0, 44; 0.4, 1.2 s |
+| Runs that met the targets: stall; rolling restart | 1; 0 | 1; 1 |
+
+**The stall shows no gain at this size.** Other tenants' median search was about 10 ms slower in most windows, probably by the further round trip of partition tasks. At full size it was 58 to 61 ms, against 62 ms.

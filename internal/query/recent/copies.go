@@ -1,11 +1,13 @@
 package recent
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/catalog"
@@ -21,6 +23,8 @@ const (
 	// A read of a copy is hedged after readHedgeDelay, and left to the bucket after readTimeout.
 	readHedgeDelay = 50 * time.Millisecond
 	readTimeout    = 2 * time.Second
+	// newCopyLifetime is how long a copy stays in Service.newCopies.
+	newCopyLifetime = 5 * time.Second
 )
 
 func (s *Service) listCopyHolders(tenant string) (holders []model.Peer) {
@@ -86,7 +90,11 @@ func (s *Service) ReadCopy(ctx context.Context, tenant, key string, accept func(
 		}
 		return struct{}{}, err
 	})
-	return err
+	if err != nil {
+		// The caller must recognize its timeout, whichever attempt has ended last.
+		return cmp.Or(ctx.Err(), err)
+	}
+	return nil
 }
 
 func (s *Service) getKeyLock(key string) *sync.RWMutex {
@@ -94,6 +102,22 @@ func (s *Service) getKeyLock(key string) *sync.RWMutex {
 }
 
 func (s *Service) handleStoreCopy(_ context.Context, stored catalog.Copy) (hasConflict bool, _ error) {
+	if s.config.ListFurtherHolders != nil && len(s.config.ListFurtherHolders(stored.Tenant)) > 0 {
+		s.newCopies.Compute(stored.Key, func(held []byte, _ bool) ([]byte, otter.ComputeOp) {
+			var isNewer bool
+			if isNewer, hasConflict = stored.CompareRoots(held); isNewer {
+				return stored.Data, otter.WriteOp
+			}
+			return nil, otter.CancelOp
+		})
+	}
+	if hasConflict = s.writeCopy(stored) || hasConflict; hasConflict {
+		s.newCopies.Invalidate(stored.Key)
+	}
+	return hasConflict, nil
+}
+
+func (s *Service) writeCopy(stored catalog.Copy) (hasConflict bool) {
 	cache, lock := s.config.DiskCache, s.getKeyLock(stored.Key)
 	lock.Lock()
 	defer lock.Unlock()
@@ -104,10 +128,13 @@ func (s *Service) handleStoreCopy(_ context.Context, stored catalog.Copy) (hasCo
 	if isNewer {
 		cache.Write(stored.Key, []diskcache.Range{{Data: stored.Data}}, model.RecentWindow)
 	}
-	return hasConflict, nil
+	return hasConflict
 }
 
 func (s *Service) handleReadCopy(_ context.Context, key string) ([]byte, error) {
+	if data, isNew := s.newCopies.GetIfPresent(key); isNew {
+		return data, nil
+	}
 	lock := s.getKeyLock(key)
 	lock.RLock()
 	defer lock.RUnlock()

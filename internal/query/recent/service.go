@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/bucket"
@@ -45,7 +46,7 @@ type Config struct {
 	// ListFurtherHolders returns the nodes that keep copies of a tenant's manifest besides its workers, and are asked
 	// first.
 	ListFurtherHolders func(tenant string) []model.Peer
-	// BufferBytes bounds the memory of the objects that are being prefetched.
+	// BufferBytes bounds the memory of the objects that are being prefetched. New copies take up to half as much.
 	BufferBytes int64
 	Logger      *slog.Logger
 }
@@ -59,6 +60,9 @@ type Service struct {
 	buffers *semaphore.Weighted
 	// holders is apart from Config.Peers, in which a missing copy must not mark its node as slow.
 	holders *peer.Table[model.Peer]
+	// newCopies holds the latest copies of the tenants that have further holders. Those are replaced twice a second, and
+	// read after each change, so no search may wait for the disk cache, which a burst can stall for seconds.
+	newCopies *otter.Cache[string, []byte]
 	// keyLocks serialize the accesses to each cached object, by the hash of its key.
 	keyLocks [64]sync.RWMutex
 }
@@ -67,6 +71,11 @@ type Service struct {
 func New(config Config) *Service {
 	return &Service{
 		config: config, buffers: semaphore.NewWeighted(max(config.BufferBytes, prefetchChunkBytes)), holders: peer.NewTable(config.Peers.GetCondition),
+		newCopies: otter.Must(&otter.Options[string, []byte]{
+			MaximumWeight:    uint64(max(config.BufferBytes/2, 1)),
+			Weigher:          func(_ string, data []byte) uint32 { return uint32(len(data)) },
+			ExpiryCalculator: otter.ExpiryWriting[string, []byte](newCopyLifetime),
+		}),
 	}
 }
 
