@@ -39,8 +39,8 @@ In the production burst of 4ea045b6, no probe failed, but text searches took 1 t
 
 ## Push path ([slow machines](decisions/one-list-of-slow-machines.md), [backlog limit](decisions/backlog-limit-by-growth.md), [refusals](decisions/refusals-before-the-body.md))
 
-1. The production burst still gets 429 for 0.05% of its pushes, and other tenants' p99 is 0.21 to 0.47 s. A node that cannot carry its share returns from each congestion within 24 s, and refuses until the next.
-   Rank such a node among the outliers, whose list is mostly full, and let a burst window that alone is slow not yield.
+1. The production burst still gets 429 for 0.05% of its pushes, and other tenants' p99 is 0.21 to 0.47 s. A node that cannot carry its share refused at each return from a congestion; the fix came after that run.
+   Next, rank such a node among the outliers, whose list is mostly full, and let a burst window that alone is slow not yield.
 2. A threefold overload of the links gives other tenants a p99 of 1.4 to 4 s, and agents that neither obey `Retry-After` nor queue still collapse them.
 3. An overload's goodput is 79 to 91% of its peak, which includes the 6 s of backlog before the limit. Limited nodes forward pushes that their targets then refuse.
 4. After a cold restart with a backlog, the large tenant's searches fail until the catch-up ends. The scenarios `rolling-restart` and `agents-return` were not run with slices.

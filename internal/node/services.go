@@ -283,6 +283,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		Bucket: s.bucket, ReadRetention: s.tenants.ReadRetention, ConfirmTime: s.clock.ConfirmTime,
 	})
 	s.distributor = distributor.New(distributor.Config{
+		IsSlow: func() bool { return s.loadMonitor.CheckOutlier() != nil || s.loadMonitor.CheckCongestion() != nil },
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
 		GetLimits: s.tenants.GetLimits, GetRejectingDeletions: s.tenants.GetRejectingDeletions, GetExpiryDeletions: s.tenants.GetExpiryDeletions,
 		ResolveArrival:      s.firstArrivals.ResolveArrival,

@@ -24,10 +24,11 @@ const (
 	busyStealRatio  = 0.3
 	minBusyTime     = 4 * time.Second
 	// A node is congested from three times the median delay plus congestedDelayMargin. It stays so for
-	// minCongestedTime, which doubles up to maxCongestedTime while the congestion returns within that time.
+	// minCongestedTime, which doubles up to maxCongestedTime while the congestion returns within recurrenceTime.
 	congestedDelayMargin = 50 * time.Millisecond
 	minCongestedTime     = 3 * time.Second
-	maxCongestedTime     = 24 * time.Second
+	maxCongestedTime     = 96 * time.Second
+	recurrenceTime       = 24 * time.Second
 	// One in peersPerCongested may be congested. In a smaller cluster, the others would feel the node's share.
 	peersPerCongested = 10
 	// Below minLoadedSaturation, a node has no work to give up.
@@ -71,7 +72,7 @@ func (m *Monitor) updateCongestion(peers peerSummary) {
 	isWarm := m.verdict.cause != nil || now.After(m.verdict.holdEnd)
 	if isWarm && isCongestedDelay(delay, median) && now.After(c.end) &&
 		congestedCount < peers.normalCount/peersPerCongested {
-		if now.Sub(c.end) > maxCongestedTime {
+		if now.Sub(c.end) > recurrenceTime {
 			c.backoff.Reset()
 		}
 		c.end, c.delay = now.Add(c.backoff.Next()), m.roundTrip

@@ -208,6 +208,10 @@ func TestOutliersAreBounded(t *testing.T) {
 		time.Sleep(minOutlierTime)
 		if outliers := c.listOutliers(); len(outliers) != 1 {
 			t.Errorf("the outliers are %v; expected one of six nodes", outliers)
+		} else {
+			for range 60 {
+				c.requireOutliersAfter(time.Second, outliers...)
+			}
 		}
 	})
 	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {

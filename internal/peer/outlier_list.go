@@ -30,7 +30,8 @@ type Claim struct {
 	Node model.Peer `cbor:"1,keyasint"`
 	// Time is when Node issued the claim, in Unix nanoseconds.
 	Time int64 `cbor:"2,keyasint"`
-	// Slowdown is how many times slower than its peers the node is. 0 withdraws its earlier claims.
+	// Slowdown is the inverse of the node's speed. 0 withdraws its earlier claims. Relative to the neighbors' speeds, it
+	// would change with the list, and two slow neighbors would displace each other in turn.
 	Slowdown float64 `cbor:"3,keyasint"`
 }
 

@@ -51,7 +51,7 @@ func (m *Monitor) checkSpeed(median Load) error {
 	// The delays of an outlier end when its work has left. It takes work again after maxOutlierTime, in case the load has fallen.
 	isStillSlow := isSlowAlready && time.Since(m.delayTime) < maxOutlierTime && relativeSpeed < minRecoveredSpeed
 	isSlow := isDelayed && relativeSpeed < minDelayedSpeed
-	if speed < minSpeed*neighborSpeed || isSlow || isStillSlow {
+	if speed < minSpeed*neighborSpeed || isSlowAlready && speed < minSpeed || isSlow || isStillSlow {
 		return fmt.Errorf("a task gets only %.0f%% of the time of a core", 100*min(speed, 1/m.slowdown))
 	}
 	return nil

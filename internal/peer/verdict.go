@@ -87,11 +87,11 @@ func (m *Monitor) updateVerdict(peers peerSummary) {
 	}
 	if v.cause != nil {
 		// A node that has recovered, and only waits for holdEnd, makes room for any other.
-		slowdown := max(m.slowdown/m.neighborSlowdown, delaySlowdown)
+		slowdown := max(m.slowdown, delaySlowdown)
 		if cause == nil {
-			slowdown = 1
+			slowdown = m.slowdown
 		}
-		if min(slowdown, v.slowdown) <= 1 || slowdown > v.slowdown*slowdownChangeFactor ||
+		if slowdown > v.slowdown*slowdownChangeFactor ||
 			slowdown < v.slowdown/slowdownChangeFactor {
 			v.slowdown = slowdown
 		}

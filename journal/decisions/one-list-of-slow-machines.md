@@ -80,6 +80,8 @@ required some saturation, let that node return too early, and gave 1.33 s on a l
 At [the full size](../measurements/full-size-several-owners.md), with this and other changes, a burst of 5 minutes got 4,800 refusals instead of 155,000 in half that time. Other tenants' p99 was 0.12 to 0.17 s at the
 baseline and 0.21 to 0.47 s in the burst, except for 2.7 s in its first minute, in which generators dropped 4,100 pushes unsent. Nodes became congested about 50 times a minute, and only the killed one changed the ring.
 Most of the remaining refusals were those of one node with 30% of steal time, each time that it returned. The list was at its limit for half of the run, which ended 75 of 134 verdicts.
+A returning node probably refuses because its measured throughput has decayed. It now refuses no upload until 2.5 s after its return, and a recurring congestion holds for up to 96 s instead of 24.
+Claims also rank by absolute speed now: relative to its neighbors, a node's rank changed with the list, and two slow neighbors displaced each other in a test. That run had none of these changes.
 
 ## Full links, with slices
 

@@ -246,3 +246,30 @@ func TestPushesThatArriveInAPauseOfTheProcessAreAdmitted(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeThatWasUnreadyRefusesNoUploadByItsStaleThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, request := NewBurstWindow(4*modelPushBytes, testTargetDelay), excessRequest
+		request.Bytes = modelPushBytes
+		checkUploads := func(expected bool) {
+			t.Helper()
+			window.Acquire(t.Context(), request, 0)
+			window.Release(request, time.Second)
+			actual := true
+			for range 100 {
+				_, actual = window.AdmitUpload(request)
+			}
+			if actual != expected {
+				t.Errorf("expected the admission %t, actual %t", expected, actual)
+			}
+		}
+		window.SuspendQueueBound()
+		checkUploads(true)
+		for range 4 {
+			time.Sleep(maxStallTime / 5)
+			checkUploads(true)
+		}
+		time.Sleep(maxStallTime / 5)
+		checkUploads(false)
+	})
+}

@@ -117,6 +117,14 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	return index < 0
 }
 
+// SuspendQueueBound admits every upload for maxStallTime, as after a pause. It is for a node that is unready: its
+// throughput then says nothing about its capacity, and its queue ends when the clients have left.
+func (w *Window) SuspendQueueBound() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.resumeTime = time.Now()
+}
+
 // RecordRefusal makes w overloaded for a refusal by another limit, which a long queue here would only turn into slow
 // refusals.
 func (w *Window) RecordRefusal() {

@@ -123,13 +123,16 @@ func (d *Distributor) selectWindow(j *pushJob, burst admission.Burst) *admission
 	return d.baselineWindow
 }
 
-// updateBurstTarget runs once in admission.UpdateInterval.
-func (d *Distributor) updateBurstTarget() {
+// updateBurstWindow runs once in admission.UpdateInterval.
+func (d *Distributor) updateBurstWindow() {
 	targetDelay := burstTargetDelay
 	if d.lossDetector.Update(admission.ReadSegmentCounts()) {
 		targetDelay = fullLinkTargetDelay
 	}
 	d.burstWindow.SetTargetDelay(targetDelay)
+	if d.config.IsSlow != nil && d.config.IsSlow() {
+		d.burstWindow.SuspendQueueBound()
+	}
 }
 
 // isSheddable reports whether j is excess under overload. A hedge of it would only displace another push.

@@ -77,6 +77,8 @@ type Config struct {
 	CheckOwnerUnchanged func(tenant string, settingsVersion uint64) error
 	// ResolveArrival, unless it is nil, is that of firstarrival.Store.
 	ResolveArrival func(ctx context.Context, tenant string, contentHash uint64, arrival int64) (int64, error)
+	// IsSlow, unless it is nil, reports whether the node is unready as an outlier or for congestion.
+	IsSlow func() bool
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
@@ -156,7 +158,7 @@ func (d *Distributor) Run(ctx context.Context) error {
 			d.connectNextHops(connectionStep)
 			connectionStep++
 		case <-sampleLoss:
-			d.updateBurstTarget()
+			d.updateBurstWindow()
 		case state := <-d.renewals:
 			d.renewLeases(state)
 			wait.Sleep(ctx, renewalInterval)
