@@ -86,7 +86,7 @@ func (s *search) collectFromPartitions(ctx context.Context, scan *plan.Partition
 	}
 	for pending := s.listPending(); len(pending) > 0; pending = s.listPending() {
 		missingCount := float64(s.collector.Limit - s.countFinalEntries(pending[0].start))
-		expectedCount := missingCount / max(usedPartitionFraction*float64(len(pending)), 1)
+		expectedCount := missingCount / max(usedPartitionFraction*float64(len(pending)), 1) / s.service.PhaseDivisor
 		job := plan.PartitionJob[scanParameters, collection]{
 			Procedure: partitionProcedure,
 			Prepare: func(index int) (*scanParameters, model.TimeRange) {
