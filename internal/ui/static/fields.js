@@ -23,7 +23,8 @@ export async function fetchDetectedFields(api, query, range) {
 
 /** query has the parser that extracts name. The counts are exact. */
 async function fetchValueTable({ api, range, navigate }, query, name) {
-  const filtered = appendStage(query, `${name}!=""`);
+  // Without the parentheses, a name such as json would be a parser, followed by a line filter.
+  const filtered = appendStage(query, `(${name}!="")`);
   const fetchPeriod = (period) =>
     fetchGroupCounts(api, filtered, name, period, period === range ? shownValueCount : comparedValueCount);
   const { current, preceding, note } = await fetchBothPeriods(range, fetchPeriod);

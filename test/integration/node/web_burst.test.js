@@ -130,6 +130,13 @@ test("a field has its top values with their change, and a value selects its line
   await waitForTexts(page, rowSelector, ['{"path":"/a"}', '{"path":"/a"}']);
 });
 
+test("a field with the name of a parser has its values", async (context) => {
+  await pushStream({ tenant: "parser-name" }, { app: "a" }, [[0, '{"json":"x"}']]);
+  const page = await openPage(context, { tenant: "parser-name", query: '{app="a"}', fields: 1 });
+  await page.locator(".field summary", { hasText: "json json" }).click();
+  await waitForTexts(page, ".field tbody td", ["x", "1", "new +1"]);
+});
+
 test("a field with many values is counted only on request", async (context) => {
   const values = Array.from({ length: 300 }, (_, index) => [index, `id=${Math.max(index, 4)}`]);
   await pushStream({ tenant: "many-values" }, { app: "a" }, values);
