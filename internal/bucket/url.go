@@ -31,6 +31,8 @@ type urlSyntax struct {
 	defaultEndpoint, exampleEndpoint string
 	// allowsEndpointPath is for Azure's emulator and gateways, which have the account in the path.
 	allowsEndpointPath bool
+	// invalidPrefixCharacters is for Azure, which stores a backslash as a slash, and then lists no key with that prefix.
+	invalidPrefixCharacters string
 }
 
 var syntaxes = map[string]urlSyntax{
@@ -41,7 +43,7 @@ var syntaxes = map[string]urlSyntax{
 	"gs": {parameterNames: []string{"endpoint", "instance_metadata"}, defaultEndpoint: "https://storage.googleapis.com"},
 	"azblob": {
 		parameterNames:  []string{"endpoint", "instance_metadata"},
-		exampleEndpoint: "https://ACCOUNT.blob.core.windows.net", allowsEndpointPath: true,
+		exampleEndpoint: "https://ACCOUNT.blob.core.windows.net", allowsEndpointPath: true, invalidPrefixCharacters: `\`,
 	},
 }
 
@@ -86,6 +88,9 @@ func parseBucketURL(text string) (bucketURL, error) {
 	}
 	if result.prefix, err = parsePrefix(parsed.Path); err != nil {
 		return bucketURL{}, err
+	}
+	if strings.ContainsAny(result.prefix, syntax.invalidPrefixCharacters) {
+		return bucketURL{}, fmt.Errorf("bucket prefix %q must not contain %s", result.prefix, syntax.invalidPrefixCharacters)
 	}
 	if result.allowsInstanceMetadata, err = strconv.ParseBool(cmp.Or(parameters.Get("instance_metadata"), "false")); err != nil {
 		return bucketURL{}, fmt.Errorf("bucket URL parameter instance_metadata: %w", err)

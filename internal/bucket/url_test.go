@@ -32,3 +32,11 @@ func TestLocationKeepsReservedCharacters(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAzureRefusesABackslashInThePrefix(t *testing.T) {
+	for scheme, isRefused := range map[string]bool{"s3": false, "gs": false, "azblob": true} {
+		if _, err := parseBucketURL(scheme + `://logs/a\b?endpoint=https://store.example`); (err != nil) != isRefused {
+			t.Errorf("%s: expected a refusal: %t, actual error %v", scheme, isRefused, err)
+		}
+	}
+}
