@@ -35,5 +35,6 @@
 // An owner whose requests fail holds its notifications and samples until a candidate with the bucket would have taken
 // over. It then sends them from memory, and asks the other candidates for a later epoch in place of the confirmation.
 // No other node can load the document, so takeovers and failbacks wait. If that owner is replaced before it commits
-// again, the invariants do not cover what it has sent: the successor can repeat the last catchUpWindow.
+// again, the invariants do not cover what it has sent: the successor can repeat the last catchUpWindow. A node that is
+// delaying a load when the outage begins continues from the document that it last read, unless another one evaluates.
 package ruler

@@ -206,8 +206,9 @@ func (g *groupRunner) advance(ctx context.Context) time.Duration {
 // loadOutbox begins an epoch. It is the one path of a start, a takeover and a failback.
 func (g *groupRunner) loadOutbox(ctx context.Context) error {
 	g.isPublished.Store(false)
-	if previous := g.outbox.Load(); previous != nil && !wait.Sleep(ctx, g.getContentionDelay(previous)) {
-		return ctx.Err()
+	fallback, err := g.waitForContention(ctx)
+	if err != nil {
+		return err
 	}
 	mayLackEdit := g.hasAttemptedLoad
 	g.hasAttemptedLoad = true
@@ -218,6 +219,10 @@ func (g *groupRunner) loadOutbox(ctx context.Context) error {
 			return ctx.Err()
 		}
 		stored, err = g.readDocumentChange(ctx, "")
+	} else if err != nil && fallback != nil && g.fetchOtherEpoch(ctx) == 0 && ctx.Err() == nil {
+		// The other node has ended its part of a failback, and an outage has begun. Without this, no node would evaluate
+		// until the bucket returns. The short previous epoch has verified the rules.
+		stored, err, mayLackEdit = *fallback, nil, false
 	}
 	for key := range stored.state.Rules {
 		mayLackEdit = mayLackEdit || !slices.Contains(g.ruleKeys, key)
@@ -238,6 +243,21 @@ func (g *groupRunner) loadOutbox(ctx context.Context) error {
 	g.needsCatchUp, g.needsRepetition, g.publicationTime = true, true, time.Now().Add(maxCatchUpDelay)
 	g.dueTime, g.retryTime, g.skippedTime, g.canceledDuration = time.Time{}, time.Time{}, time.Time{}, 0
 	return nil
+}
+
+// waitForContention delays a load that follows several short epochs. If it has waited, it returns the document that
+// has ended the last of them. It does so only once, since that document ages.
+func (g *groupRunner) waitForContention(ctx context.Context) (replacement *storedDocument, _ error) {
+	previous := g.outbox.Load()
+	if previous == nil {
+		return nil, nil
+	}
+	previous.updateStatus(func(s *outboxStatus) { replacement, s.replacement = s.replacement, nil })
+	delay := g.getContentionDelay(previous)
+	if !wait.Sleep(ctx, delay) || delay == 0 || !g.config.Versions.IsActive(outboxFeature) {
+		return nil, ctx.Err()
+	}
+	return replacement, nil
 }
 
 // getContentionDelay returns 0 unless several epochs in succession, of which the last one is previous, were short.

@@ -50,6 +50,8 @@ type outboxStatus struct {
 	storedRevision int64
 	// isLost is set once another node has taken over.
 	isLost bool
+	// replacement is the other node's document that has ended the epoch, until the next load.
+	replacement *storedDocument
 	// needsConfirmation makes commitOutbox send a request although state is stored.
 	needsConfirmation bool
 	// attemptCount counts the calls of commitOutbox that have sent a request.
@@ -210,7 +212,9 @@ func (g *groupRunner) checkOwnership(ctx context.Context, o *outbox) (isUnchange
 		g.invalidateRules()
 	case stored.writerID != o.writerID:
 		// The other groups compare their resolutions with these alerts until run has loaded them.
-		o.updateStatus(func(s *outboxStatus) { s.isLost, s.state.Rules = true, stored.state.Rules })
+		o.updateStatus(func(s *outboxStatus) {
+			s.isLost, s.state.Rules, s.replacement = true, stored.state.Rules, &stored
+		})
 		g.endEpoch(o)
 		return false, errNotEvaluating
 	}
@@ -245,11 +249,14 @@ func (g *groupRunner) endEpoch(o *outbox) {
 
 // detectSuccessor replaces checkOwnership while the bucket fails. It finds only a successor that it can reach.
 func (g *groupRunner) detectSuccessor(ctx context.Context, o *outbox) (isLost bool) {
-	request := epochRequest{g.tenant, g.id.namespace, g.id.name, g.appliedVersion.Load()}
-	if isLost = g.fetchLatestEpoch(ctx, request) > o.getStatus().state.Epoch; isLost {
+	if isLost = g.fetchOtherEpoch(ctx) > o.getStatus().state.Epoch; isLost {
 		g.endEpoch(o)
 	}
 	return isLost
+}
+
+func (g *groupRunner) fetchOtherEpoch(ctx context.Context) int64 {
+	return g.fetchLatestEpoch(ctx, epochRequest{g.tenant, g.id.namespace, g.id.name, g.appliedVersion.Load()})
 }
 
 func (g *groupRunner) isInOutage(status outboxStatus) bool {
