@@ -51,6 +51,8 @@ In the production burst of 4ea045b6, no probe failed, but text searches took 1 t
 
 - LogQL has no filter for "the line or any metadata", so in over 500,000 lines the page searches an ID under at most six metadata names ([decision](decisions/finding-a-burst.md)).
 - `/patterns` makes 32 to 64 log queries in sequence, and the page asks for two periods. Neither it nor the start page has run on a large cluster.
+- An ID that `trace_id` has is not also found in uppercase, inside `traceparent`, or under a metadata name that some line has as a field. The page does not say so.
+- A field that both parsers find is counted with `| json | logfmt`, which also counts `name=value` inside a JSON string.
 - One JSON message with optional fields has a pattern for each shape. Lines with one timestamp are sampled in the order of their streams.
 
 ## Retention ([cutoff](decisions/retention-cutoff.md))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/storage/layout"
@@ -183,6 +184,12 @@ func TestKilledBackupRestoreAndMoveOfABusyClusterKeepEveryAcknowledgedLine(t *te
 				requireEqual(t, expected, client.queryLines(`{app="a"}`))
 			}
 			requireEqual(t, nil, cluster.verifyBucket(t).Problems)
+			knownbug.Expect(t, "A restore or a move reports a possible loss", "has logged", func() error {
+				if slices.ContainsFunc(cluster.Nodes, hasReportedLoss) {
+					return fmt.Errorf("a node has logged %q", possibleLossMessage)
+				}
+				return nil
+			})
 		})
 	}
 }
