@@ -53,11 +53,6 @@ func (s *services) CheckReadiness() error {
 	return cmp.Or(s.checkReadinessIgnoringSpeed(), s.loadMonitor.CheckOutlier(), s.loadMonitor.CheckCongestion())
 }
 
-// checkRulerReadiness ignores the link to the bucket. Rules on unflushed lines work without it, and the ruler has its own handover.
-func (s *services) checkRulerReadiness() error {
-	return cmp.Or(s.checkBaseReadiness(), s.loadMonitor.CheckOutlier())
-}
-
 func (s *services) checkReadinessIgnoringSpeed() error {
 	err := s.checkBaseReadiness()
 	if err == nil && s.readiness.lacksBucketLink.Load() {

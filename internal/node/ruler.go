@@ -22,7 +22,9 @@ func (n *node) newRuler(s *services) *ruler.Ruler {
 		Destinations: n.config.RuleDestinations, GetLimits: s.tenants.GetLimits, NodeID: s.identity.ID, Bucket: s.bucket,
 		Rings: s.rings, Client: s.client, Clock: s.clock, Memory: s.memory, Scheduler: s.scheduler, CanReadBucket: s.tenants.CanReadBucket,
 		GetLifecycle: s.tenants.GetLifecycle, RefreshSettings: s.tenants.Refresh, EnsureCurrent: s.propagation.CatchUp,
-		CheckReadiness: s.checkRulerReadiness, Query: s.runRuleQuery, RecordRulesVersion: s.tenants.RecordRulesVersion,
+		// Rules on unflushed lines work without the bucket, and the ruler has its own handover.
+		CheckReadiness: s.checkBaseReadiness, CheckOutlier: s.loadMonitor.CheckOutlier,
+		Query: s.runRuleQuery, RecordRulesVersion: s.tenants.RecordRulesVersion,
 		QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout), Logger: s.logger, Registerer: n.registry,
 		Versions: s.versions,
 	})

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
@@ -15,6 +16,8 @@ const (
 	// A tenant's candidates are chosen from its first examinedOwnerCount owners.
 	candidateCount     = 3
 	examinedOwnerCount = 16
+	// slowHandoverDelay exceeds the time until a later candidate takes over, plus the time to notice an outage.
+	slowHandoverDelay = 2*assignmentInterval + bucketRecoveryDelay
 )
 
 // getCandidates returns the nodes that may evaluate the rules of tenant, in order, and in different zones if possible.
@@ -109,4 +112,18 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 		}
 	}
 	return isAssigned
+}
+
+// findKeptTenants replaces findAssignments on a node that cannot evaluate. One that is only slow keeps each tenant of
+// which it owns a group until a takeover must have succeeded, since none can during an outage of the bucket.
+func (r *Ruler) findKeptTenants(lastAssignmentTime time.Time) map[string]bool {
+	isHandedOver := time.Since(lastAssignmentTime) >= slowHandoverDelay && r.hasBucketAccessFor(true, slowHandoverDelay)
+	if isHandedOver || r.config.CheckReadiness() != nil {
+		return nil
+	}
+	isKept := map[string]bool{}
+	for tenant, runner := range *r.runners.Load() {
+		isKept[tenant] = r.isActive(tenant) && runner.ownsGroup()
+	}
+	return isKept
 }

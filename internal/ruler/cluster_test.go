@@ -112,6 +112,7 @@ func (n receivedNotification) isFiring() bool { return n.EndsAt.After(n.time) }
 
 // testNode is the clock, the bucket and the HTTP transport of one ruler.
 type testNode struct {
+	isOutlier atomic.Bool
 	clock.Source
 	bucket.Bucket
 	cluster                     *testCluster
@@ -171,7 +172,7 @@ func (n *testNode) start() {
 		}),
 		GetLimits: func(string) tenant.Limits { return tenant.Limits{} }, GetLifecycle: c.getLifecycle, CheckReadiness: func() error { return nil },
 		CanReadBucket: n.canReadBucket, EnsureCurrent: n.ensureCurrent, Query: n.runQuery, QueryTimeout: time.Minute,
-		Versions: c.versions,
+		Versions: c.versions, CheckOutlier: n.checkOutlier,
 	})
 	r.httpClient.Transport, r.askCandidate, r.notifyCandidate = n, n.askCandidate, n.notifyCandidate
 	r.requestEpoch = n.requestEpoch
@@ -393,4 +394,11 @@ func (c *testCluster) storeGroup(group Group) {
 // getSchedule returns a runner that only computes the times of group.
 func getSchedule(group Group) *groupRunner {
 	return &groupRunner{group: group, groupResources: &groupResources{key: formatAlertsKey("acme", groupID{"shop", group.Name})}}
+}
+
+func (n *testNode) checkOutlier() error {
+	if n.isOutlier.Load() {
+		return errors.New("the node is slow")
+	}
+	return nil
 }

@@ -176,6 +176,9 @@ func (g *groupRunner) run(ctx context.Context) {
 // the delay until its next call.
 func (g *groupRunner) advance(ctx context.Context) time.Duration {
 	if g.getEpoch() == 0 {
+		if g.isOutlier() {
+			return loadRetryInterval // A slow node takes no group back from its successor.
+		}
 		if err := g.loadOutbox(ctx); err != nil {
 			if ctx.Err() == nil && !errors.Is(err, envelope.ErrUnsupportedVersion) {
 				g.loadFailureTime.Store(new(time.Now()))

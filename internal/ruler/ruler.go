@@ -51,6 +51,8 @@ type Config struct {
 	Versions  *version.Gate
 	// CheckReadiness returns an error while the node cannot answer queries.
 	CheckReadiness func() error
+	// CheckOutlier, if not nil, returns an error while the node is slow. It then hands its tenants over.
+	CheckOutlier func() error
 	// CanReadBucket is that of tenant.Store.
 	CanReadBucket func() bool
 	// GetLifecycle and RefreshSettings are those of tenant.Registry, and EnsureCurrent is that of propagation.Service.
@@ -146,11 +148,18 @@ func (r *Ruler) Run(ctx context.Context) error {
 	defer startTask(ctx, r.followDeliveryHold)()
 	defer startTask(ctx, r.repeatAnnouncements)()
 	defer r.httpClient.CloseIdleConnections()
+	var lastAssignmentTime time.Time
 	for wait.SleepInterruptibly(ctx, assignmentInterval, r.assignmentSignal) {
 		r.updateBucketAccess()
 		isAssigned := r.findAssignments(ctx)
+		hasAssignments := isAssigned != nil
+		if hasAssignments {
+			lastAssignmentTime = time.Now()
+		} else {
+			isAssigned = r.findKeptTenants(lastAssignmentTime)
+		}
 		r.setRunners(ctx, isAssigned)
-		r.hasAssignments.Store(isAssigned != nil)
+		r.hasAssignments.Store(hasAssignments)
 		wait.Sleep(ctx, minAssignmentInterval)
 	}
 	r.setRunners(ctx, nil)
@@ -163,7 +172,11 @@ func (r *Ruler) isActive(tenantID string) bool {
 }
 
 func (r *Ruler) canEvaluate() bool {
-	return r.hasListing.Load() && r.config.CheckReadiness() == nil
+	return r.hasListing.Load() && r.config.CheckReadiness() == nil && !r.isOutlier()
+}
+
+func (r *Ruler) isOutlier() bool {
+	return r.config.CheckOutlier != nil && r.config.CheckOutlier() != nil
 }
 
 // noteChange makes this node read the rules of tenant, if it is or becomes their evaluator.

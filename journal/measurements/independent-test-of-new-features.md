@@ -12,12 +12,14 @@ Each test followed the user docs, on three or four real processes of one loaded 
 | A client's value of `ringlog_truncated` or `ringlog_rejected` was not redacted | An exemption by name | Only the decoder's own values are exempt |
 | A label of `otlp_config` was lost after 512 attributes | Room was reserved only for the default labels | It is reserved for the configured ones too |
 | A restore into another kind of store returned deleted lines, with status 0 | It treated an original that it had no credentials for as lost | It needs `--deletions-from` |
-| No node evaluated a group during a bucket outage that began in a failback. In 45 s, three tenants lost 17 short alerts | See below | The node continues from the document that it last read |
+| No node evaluated a group during a bucket outage. In 45 s, three tenants lost 17 to 20 short alerts | Its owner had become a slow outlier, and dropped its state for a takeover that could not load | A slow owner keeps its groups until the bucket has been readable for 16 s |
+| The same, if the outage began in a failback | See below | The node continues from the document that it last read |
 | A backup to an Azure prefix with a backslash succeeded, and could not be listed | Azure stores a slash | The URL is refused |
 | A preview with a large expansion got 500; a field named `json` had no values on the web page | | 400; parentheses |
 | Each restored or moved cluster reports a possible loss, as at 7bdf6f3e | Its ring is a rebuilt one, and does not record why | A known issue |
 
-**The failback.** Both nodes replace each other's document until the standby's next assignment stops it. The first candidate may then be in its contention delay of 1 s,
+**The failback** was a wrong guess for the loss on real processes, which followed a pause of the owner. A test of that guess in virtual time found a second bug, and only
+the repeated run on real processes showed that the first remained. Both nodes replace each other's document until the standby's next assignment stops it. The first candidate may then be in its contention delay of 1 s,
 and its load fails. In virtual time, the outages that began 4 to 5 s after the end of a pause were silent. A standby that stays until the other node has loaded would not
 close that window: the other node has loaded, and only its next commit shows that the standby has written since. A load without a delay has no fallback, since its rules
 may be outdated, so an outage that begins within its requests still delays the takeover.
