@@ -8,6 +8,8 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [Two limits of admission](decisions/admission-limits.md)
 - [Admission and overload](decisions/admission.md)
 - [Inputs at the agents' defaults](decisions/agent-inputs.md)
+- [Aligned appends, and pacing of small pushes](decisions/aligned-appends.md)
+- [Limiting a burst by the growth of its backlog](decisions/backlog-limit-by-growth.md)
 - [A backup has an inventory](decisions/backup-with-an-inventory.md)
 - [The workload generator and the history checker](decisions/benchmark-checker.md)
 - [Probes by service, and bitmaps of blocks](decisions/block-bitmaps-and-service-probes.md)
@@ -19,11 +21,15 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [The bucket is the only root of trust](decisions/bucket-is-the-root-of-trust.md)
 - [Telling a copy of the bucket from the bucket](decisions/bucket-location.md)
 - [Bursts and isolation on one-core machines](decisions/burst-isolation.md)
+- [The catalog and the bucket at full size](decisions/catalog-at-full-size.md)
 - [Damage in the catalog](decisions/catalog-damage.md)
 - [Evaluating pipelines on columns](decisions/column-evaluation.md)
+- [Compacting slices](decisions/compacting-slices.md)
 - [Peer health and bucket traffic on congested links](decisions/congested-links.md)
 - [Which clock a node believes](decisions/corrected-clock.md)
 - [The cost of a byte in push decoding, merges and the final encoding](decisions/cost-per-byte.md)
+- [A count of a burst stays on the tables, and its coordinator does little for each object](decisions/counts-of-a-burst.md)
+- [Rounds are deleted](decisions/deleting-rounds.md)
 - [Deletions outlast a restore, and their queries do not outlast their use](decisions/deletions-after-a-backup.md)
 - [Templates read no clock](decisions/deterministic-templates.md)
 - [Dividing the compaction of one tenant](decisions/divided-compaction.md)
@@ -37,11 +43,13 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [Export and import](decisions/export-and-import.md)
 - [An export carries the identities of its rows](decisions/export-identities.md)
 - [Memory on extreme data](decisions/extreme-data-memory.md)
+- [Finding the cause of a burst on the web page](decisions/finding-a-burst.md)
 - [One flow control for pushes](decisions/flow-control.md)
 - [Hot-stream spreading and forwarding](decisions/hot-stream-spreading.md)
 - [One replica that is in sync stands for its partition](decisions/in-sync-replicas.md)
 - [Incident searches on a saturated shard](decisions/incident-search.md)
 - [Volumes and cardinalities](decisions/index-endpoints.md)
+- [Ingestion rules, the daily limit and otlp_config](decisions/ingestion-rules.md)
 - [Rounds divide records by service](decisions/key-ranges-of-records.md)
 - [Label policies: added matchers, and a deletion for the rest](decisions/label-policies.md)
 - [Roll-ups of label names and services](decisions/label-rollups.md)
@@ -65,6 +73,7 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [Reaching the object store, and simulating it](decisions/object-store-access.md)
 - [OIDC tokens: keys in the background, and paced refusals](decisions/oidc-tokens.md)
 - [Onboarding, query control and the audit log](decisions/onboarding.md)
+- [One list of slow machines](decisions/one-list-of-slow-machines.md)
 - [A node with a one-way block was never replaced](decisions/one-way-blocks.md)
 - [A late settings change must not undo a later one](decisions/order-of-settings-changes.md)
 - [Long outages, full disks and ring changes, with real processes](decisions/outages-and-ring-changes.md)
@@ -83,12 +92,14 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [Pushes on a saturated node](decisions/pushes-on-a-saturated-node.md)
 - [In a large cluster, excess searches timed out instead of getting 429](decisions/query-admission.md)
 - [One gate for each tenant, on its owner](decisions/query-gate.md)
+- [Several query owners, and a CPU class for narrow searches](decisions/query-owners.md)
 - [Query planning](decisions/query-planning.md)
 - [Query scheduling](decisions/query-scheduling.md)
 - [Recent searches make no bucket request](decisions/recent-data-without-the-bucket.md)
 - [Which retention deletes](decisions/recorded-retention.md)
 - [Refusing pushes before their bodies cross the link](decisions/refusals-before-the-body.md)
 - [Replica protocol: where it departs from the first design](decisions/replica-protocol.md)
+- [A retention cutoff that never decreases](decisions/retention-cutoff.md)
 - [Ring controller](decisions/ring-controller.md)
 - [The ring had no evidence outside its own prefix](decisions/ring-version-marker.md)
 - [Rolling upgrades by one cluster version](decisions/rolling-upgrades.md)
@@ -97,6 +108,7 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [Rounds under overload](decisions/rounds-under-overload.md)
 - [Publishing large tenants in rounds](decisions/rounds.md)
 - [Identity of RPC peers](decisions/rpc-identity.md)
+- [An outbox for each rule group](decisions/rule-outbox.md)
 - [The ruler](decisions/ruler.md)
 - [One restart loop for tasks that outgrow their memory](decisions/run-with-restart.md)
 - [Patterns from a sample](decisions/sampled-patterns.md)
@@ -106,6 +118,7 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [A lease of the settings](decisions/settings-lease.md)
 - [Work that searches share](decisions/shared-search-work.md)
 - [What the simulation found](decisions/simulation.md)
+- [The owner coordinates the slices of a tenant](decisions/slice-coordination.md)
 - [Replicas encode their own records](decisions/slices.md)
 - [Machines at half speed, and nodes that stop for good](decisions/slow-and-stopping-nodes.md)
 - [Copies of resent lines go into spare objects](decisions/spare-objects.md)
@@ -116,6 +129,8 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [The rules of a live tail](decisions/tail-completeness.md)
 - [One tail cursor, and only replicated records](decisions/tail-cursor.md)
 - [Searching lines](decisions/text-search.md)
+- [The third copy as a hedge](decisions/third-copy-as-a-hedge.md)
+- [Google Cloud Storage, Azure, and one S3 SDK](decisions/three-object-stores.md)
 - [Throttled reads wait](decisions/throttled-reads.md)
 - [Transport between nodes](decisions/transport.md)
 - [A benchmark that does not flatter](decisions/trustworthy-benchmark.md)
@@ -131,6 +146,7 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [The wide suite without result caches](decisions/wide-without-result-caches.md)
 - [A MinLZ encoder that looks for matches only at word boundaries](decisions/word-anchored-lz.md)
 - [Speed of the write path](decisions/write-path-speed.md)
+- [Holders of slots yield whenever no processor is idle](decisions/yielding-to-the-network.md)
 
 ## measurements
 
@@ -138,21 +154,27 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [The baseline](measurements/baseline.md)
 - [Duration of CI](measurements/ci-duration.md)
 - [Where to spend compression](measurements/compaction-cost.md)
+- [The cost of a line, by stage](measurements/cost-of-a-line.md)
 - [What the correctness fixes cost](measurements/cost-of-the-correctness-fixes.md)
 - [The promises that the documents of b4d8a7ee had dropped](measurements/dropped-promises.md)
 - [An eighth of the production load](measurements/eighth-of-production.md)
 - [Fault runs on real machines](measurements/fault-runs.md)
 - [The promises under faults, on 3 to 150 nodes](measurements/final-promise-check.md)
 - [Where the time goes at full size, commit 7bdf6f3e](measurements/full-size-7bdf6f3e.md)
+- [The production load with several query owners](measurements/full-size-several-owners.md)
+- [A short production burst after the changes for slow machines](measurements/full-size-short-burst.md)
 - [The production load with early refusals, the query gate and slices](measurements/full-size-with-slices.md)
 - [Fuzzing the parsers](measurements/fuzzing.md)
 - [Incident searches by commit](measurements/incident-searches-by-commit.md)
+- [An independent test of ingestion rules, cutoffs, the outbox and the cloud stores](measurements/independent-test-of-new-features.md)
 - [Ingestion after rounds of records and batching](measurements/ingestion-after-rounds-of-records.md)
 - [The main job after the fixes of b4d8a7ee's bugs](measurements/main-job-after-the-bug-fixes.md)
 - [The main job with node keys, the settings quorum and block version 3](measurements/main-job-after-the-cursors.md)
 - [Searches over 30 days](measurements/month-workload.md)
 - [An overload at a quarter of the production size](measurements/overload-at-a-quarter-size.md)
+- [A quarter of the production load on a cluster that is too small for its burst](measurements/overload-with-slices.md)
 - [Performance on regular lines](measurements/performance-on-regular-lines.md)
+- [The promises under faults, with slices as the only path of large tenants](measurements/promise-check-with-slices.md)
 - [Independent promise check](measurements/promise-check.md)
 - [A random mix of heavy loads ended nodes of 256 MiB](measurements/random-mix-of-loads.md)
 - [The release `5dcd682` against `9e84515`](measurements/release-comparison.md)
@@ -878,7 +900,7 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [Load more repeated lines if a template called `now`](bugs/web/load-more-repeated-lines-with-now.md)
 - [Context did not find one of two long lines with one timestamp](bugs/web/long-ties-had-one-id.md)
 - [The order of tied streams depended on the page size](bugs/web/order-of-ties-depended-on-pages.md)
-- [The page did not start behind a balancer during an upgrade (open)](bugs/web/page-mixed-modules-of-two-releases.md)
+- [The page did not start behind a balancer during an upgrade](bugs/web/page-mixed-modules-of-two-releases.md)
 - [The web page showed a parse error as escaped JSON](bugs/web/parse-error-shown-as-json.md)
 - [A row had no parsed fields beyond 100 ties](bugs/web/parsed-fields-missing-beyond-100-ties.md)
 - [Pasted text with braces was taken for LogQL](bugs/web/pasted-braces-were-taken-for-logql.md)

@@ -1,6 +1,6 @@
 # Open work on the main job
 
-The state after [the production run of 94c957e7](measurements/full-size-with-slices.md), by expected gain. The named decisions have the figures.
+The state after [the production run of 4ea045b6](measurements/full-size-several-owners.md), by expected gain. The named decisions have the figures.
 
 ## Write path ([slices](decisions/slices.md), [their coordination](decisions/slice-coordination.md), [table nodes](decisions/table-nodes.md), [spare objects](decisions/spare-objects.md))
 
@@ -32,7 +32,7 @@ In the production burst of 4ea045b6, no probe failed, but text searches took 1 t
 
 ## Counts ([counts of a burst](decisions/counts-of-a-burst.md))
 
-1. None of that has run at full size. `ringlog_querier_count_phase_seconds` shows which fan-out sets the tail.
+1. In the production burst, counts took 3 s and then 34 s at the median, and 7 to 43% failed. They have one owner. `ringlog_querier_count_phase_seconds` shows which fan-out sets the tail.
 2. A count waits for a listing, for all table nodes, and for tasks that each call all table nodes again. The tasks could scan while the tables begin. A call of a table cannot be hedged without standby tables.
 3. The owner still passes over each object, at 1.5 µs, and lists each record. Deltas, totals on the owner and partition tasks for counts are not built.
 4. A first filtered count costs 65 ns a line. Statistics, volumes and queries with several leaves or passes use no subqueries.
@@ -45,7 +45,7 @@ In the production burst of 4ea045b6, no probe failed, but text searches took 1 t
 3. An overload's goodput is 79 to 91% of its peak, which includes the 6 s of backlog before the limit. Limited nodes forward pushes that their targets then refuse.
 4. After a cold restart with a backlog, the large tenant's searches fail until the catch-up ends. The scenarios `rolling-restart` and `agents-return` were not run with slices.
 5. [A line costs 61 µs](measurements/cost-of-a-line.md) instead of 40, a push of three lines 4.6 ms instead of 1, and a one-line push 275 µs instead of 60. The largest steps left are slices
-   for tenants below 3 MiB/s, a longer [alignment](decisions/aligned-appends.md) at a higher p99, and [two copies](decisions/third-copy-as-a-hedge.md). The AWS SDK raised the CPU time of bucket requests by half.
+   for tenants below 3 MiB/s, a longer [alignment](decisions/aligned-appends.md) at a higher p99, and [two copies](decisions/third-copy-as-a-hedge.md).
 
 ## Web page
 
@@ -71,6 +71,7 @@ In the production burst of 4ea045b6, no probe failed, but text searches took 1 t
 
 - 1,000 alert rules should fire within 90 s. With 100 groups at 1 minute, 100,000 lines/s and three nodes on an overloaded machine, one run had
   all after 81 s, and one had 898 after 91 s, with 2,000 more evaluations of unknown cause. None failed. Rules share no scan.
+- By reading, rules stop for a whole outage of the bucket if their owner becomes unready for another cause than slowness, or if the outage begins during its first load.
 - Rule groups take 24 KiB each from the cache, and nothing limits them once that is empty.
 - An owner that fails while it sends from memory leaves its successor to repeat up to 30 s of alerts and samples. The successor also lacks every change of the
   outage: with faults of the owner in outages of the bucket, all 20 seeds of the former comparison with an ideal evaluator fail, by late alerts or by ones that fire before `for`.

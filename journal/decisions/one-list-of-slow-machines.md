@@ -99,3 +99,5 @@ tool's default burst **is no overload any more**. "Agents" ignore `Retry-After`;
 
 The first 10 s set the p99 of a threefold burst, since its bodies cross the link until the first refusals have shrunk the receive buffers. Agents without a queue still collapse the links: 1,000
 refusals a second each cost a handshake and 7 KB, or a whole body on a reused connection. Those costs are estimates, and no remedy was tried.
+
+With one narrow link among twelve nodes, other tenants' push p99 in the burst was 0.17 and 0.26 s at 4ea045b6, and 0.31 and 0.21 s with the longer hold of be644df5, in two pairs of runs on idle CPUs.
