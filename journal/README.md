@@ -146,7 +146,7 @@ with their causes. An entry describes the code of its time, and [open work](open
 - [The wide suite without result caches](decisions/wide-without-result-caches.md)
 - [A MinLZ encoder that looks for matches only at word boundaries](decisions/word-anchored-lz.md)
 - [Speed of the write path](decisions/write-path-speed.md)
-- [Holders of slots yield whenever no processor is idle](decisions/yielding-to-the-network.md)
+- [Yielding whenever no processor is idle (reverted)](decisions/yielding-to-the-network.md)
 
 ## measurements
 

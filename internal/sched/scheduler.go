@@ -41,10 +41,9 @@ type Request struct {
 type Scheduler struct {
 	slotCount int
 	startTime time.Time
-	// Tests replace these functions.
-	countReadyGoroutines func() int
-	getProcessorCount    func() int
-	pollNetwork          func()
+	// Tests replace these two functions.
+	getProcessorCount func() int
+	pollNetwork       func()
 	// mayBeThrottled is set by a pause during urgent work, and cleared by a high result of MeasureSpeed.
 	mayBeThrottled atomic.Bool
 
@@ -76,8 +75,7 @@ type classState struct {
 
 // New returns a scheduler of slotCount slots, usually GetCoreCount.
 func New(slotCount int) *Scheduler {
-	return &Scheduler{slotCount: slotCount, startTime: time.Now(), getProcessorCount: getProcessorCount, pollNetwork: Yield,
-		countReadyGoroutines: countReadyGoroutines}
+	return &Scheduler{slotCount: slotCount, startTime: time.Now(), getProcessorCount: getProcessorCount, pollNetwork: Yield}
 }
 
 // Acquire waits for a slot, which the caller must release. It fails only with the cause of ctx.

@@ -16,7 +16,6 @@ func runWithScheduler(t *testing.T, slotCount int, test func(*testing.T, *Schedu
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := New(slotCount)
 		scheduler.getProcessorCount = func() int { return slotCount }
-		scheduler.countReadyGoroutines = func() int { return 0 }
 		scheduler.pollNetwork = func() {}
 		test(t, scheduler)
 	})

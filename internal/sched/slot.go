@@ -255,19 +255,15 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 	return nil
 }
 
-// pollNetworkIfDue lets the goroutines without a slot run, if no processor is idle. It unlocks the mutex
+// pollNetworkIfDue lets the goroutines without a slot run, if the holders occupy every processor. It unlocks the mutex
 // meanwhile. Those goroutines mostly receive, replicate and store pushes, so their time counts at networkWeight: the
 // longer the poll takes, the later the next one is due. Otherwise a node that pushes saturate would starve every class.
 func (s *Slot) pollNetworkIfDue() (hasPolled bool) {
 	scheduler := s.scheduler
-	if scheduler.timeUntilPoll > 0 {
+	if scheduler.timeUntilPoll > 0 || scheduler.heldCount < scheduler.getProcessorCount() {
 		return false
 	}
 	scheduler.timeUntilPoll = timeSlice
-	// Goroutines without a slot can occupy the other processors. They then also wait behind the holders, for up to 10 ms at each wake-up.
-	if processorCount := scheduler.getProcessorCount(); scheduler.heldCount < processorCount && scheduler.countReadyGoroutines() < processorCount {
-		return false
-	}
 	start := scheduler.now
 	scheduler.mutex.Unlock()
 	scheduler.pollNetwork()

@@ -1,4 +1,4 @@
-# Holders of slots yield whenever no processor is idle
+# Yielding whenever no processor is idle (reverted)
 
 ## Problem
 
@@ -18,5 +18,8 @@ decided their results: searches of the old build took 15 s and 0.3 s at the medi
 | Yield if running and runnable goroutines exceed the processors | 186 | 159 | 182 | 130 | 99 | 43 | 38.4 |
 | Also a weight of 60 instead of 20 for searches | 247 | 158 | 597 | 160 | 155 | 46 | 42.0 |
 
-The yield is kept, on the evidence of this one pair of runs. The higher weight is not: in the first round it lowered the searches' median from 15 to 5 s, but the burst got 8.1 times its
+The yield was kept at first, on the evidence of this one pair of runs, and [the production run](../measurements/full-size-several-owners.md) had it. It is reverted: under the race detector,
+two tests of `internal/query` then exceeded the query timeout. The likely cause is that a holder waits for a whole poll after each millisecond if other goroutines occupy every processor.
+
+The higher weight was rejected: in the first round it lowered the searches' median from 15 to 5 s, but the burst got 8.1 times its
 baseline instead of 9.9.
